@@ -51,3 +51,5 @@ Of six public tables with `--max-lhs 3`, none had a round that counted over 2,28
 in `NextNightPropertyTest`, `FaultPropertyTest` and four methods of `EnginePropertyTest`.
 
 **Cost.** A round that exceeds the limit loses its work, a few seconds of one thread, and leaves more checks to level 1. `ValidateRows.Task` has a new component; no stored format changes.
+
+**What remains.** An independent tester found no wrong item in 195 jobs on 130 to 600 flags. Of 11 jobs with a timeout of 40 s, one timed out, against six before. On saturated cores and under faults, some jobs on 400 to 600 flags still had at most level 0 after 25 s. Checks after level 1 have no such limit.

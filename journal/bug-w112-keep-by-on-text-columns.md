@@ -25,4 +25,17 @@ A date or time in a notation without byte order is refused, and so are W11's ver
 
 Each has a case that failed before. Three cases that refused a single value now have the second value that makes the order wrong.
 
-**Cost.** Each value of such a term is matched against patterns; that was not timed. Codes with the form of an unpadded date, such as `2024-1`, are refused.
+**A second round of regressions.** The next tester compared 100 columns with the previous build. Exempting one form of id after another had failed: `70feb37` and `11-2021` still refused a column of hashes or codes.
+
+| How it showed | Fix |
+|---|---|
+| One chance match among 50,000 ids refused the column | `ConflictTracker` refuses only once at least half of the values so far have the notation. The exemptions are gone, and `REV9A` is a version again, in CSV too |
+| The window `2027-01-07 08:00-12:00` was read as a time with an offset | Without `T` and seconds, that form is not converted |
+| A converted time was compared with `11:00:00 -0500 EST`, which stayed local | Such a mixture is refused |
+| `2027-01-07 3fa9c12` got the `T`, and `2027-01-07 EOD` did not | Only timestamps change, and they get the separator of the column's first one |
+
+Twelve cases failed before. `2027-09-30 9:05` is now refused, as the first test had expected, and the ordering cases also require distinct keys.
+
+**What remains.** A column in which other text is always the majority is ordered as bytes, as before. In CSV, such a window is still a timestamp, as ISO 8601 has it.
+
+**Cost.** Each value of such a term is matched against patterns; that was not timed. A column of codes with the form of an unpadded date, such as `2024-1`, is refused, and so is one whose first value has such a form by chance.

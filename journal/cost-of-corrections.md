@@ -11,11 +11,12 @@ current figures.
 | caeceda5 | Yes | 8.63 (8.47-8.71), 9.92 (9.68-10.04) | 9.50 (9.40-9.66), 11.12 (10.97-11.56) |
 | 0e561284 | Yes | 9.30 (9.00-9.45), 8.48 (8.30-8.87) | 10.38 (9.97-10.66), 9.75 (9.43-9.95) |
 | a6d29ad6 | Yes, and H28 and H46 | 10.51 (8.87-11.17), 8.10 (7.76-9.71) | 10.83 (10.00-12.48), 9.67 (9.54-12.44) |
+| 07e56d3c | Yes, and the rest of H46 | 8.35 (8.09-12.73), 8.55 (8.54-9.30) | 9.30 (9.19-12.97), 9.67 (9.48-10.67) |
 
 Times are seconds, and each row ran on another machine of the same type. The first row's tables were written by a separate copy of the generator, with the same seeds.
 
 The fixes of the search add no time that this comparison can show. The rest was not divided among the fixes; the likeliest cause is [W30](bug-w30-shapes-of-changed-file.md), for which a snapshot reads its largest local shard twice.
 Why the ratio varies between the rows was not examined. Build caeceda5 adds the fixes of H32, H36 and W64, which are on a job's path.
-No fix after it was meant to save time, so the last two rows may show the variation between machines, and not a gain. The host of the last one was busy, and its ranges overlap.
+No fix after it was meant to save time, so the rows of 0e561284 and a6d29ad6 may show the variation between machines, and not a gain. The host of a6d29ad6 was busy, and so was that of the last row during the first run of 0.3.0.
 
 Not timed: next-night jobs, S3, and the additional sync of each Raft commit.

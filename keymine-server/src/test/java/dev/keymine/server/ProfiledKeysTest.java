@@ -94,6 +94,7 @@ class ProfiledKeysTest {
       JsonNode job = api.getJson(jobPaths.get(3) + "?wait_millis=30000");
 
       assertThat(job.get("state").asText()).isEqualTo("failed");
+      assertThat(job.get("message").asText()).contains("Repeat the profiles");
     }
   }
 

@@ -38,14 +38,15 @@ public final class RowOrdering {
   private static final Pattern VERSION =
       Pattern.compile(
           "(?<label>(?:v|ver|version|rev|revision|release|build)\\.?[ _-]?)(?<fields>\\d++(?:\\.\\d++){0,5}+)"
-              // A random code can start like v9 or be V9A, but is unlike v1.9 and rev9a.
-              + "(?:(?<=[a-z]{2}[ _.-]{0,2}\\d{1,9})(?-i:[a-z])|(?<=\\.\\d{1,9}).*+)?",
+              + "(?:[a-z]|(?<=\\.\\d{1,9}).*+)?",
           Pattern.CASE_INSENSITIVE);
 
   private final TableSchema schema;
   private final List<Term> terms = new ArrayList<>();
   private final Map<String, String> formsByColumn = new HashMap<>();
   private final Map<VersionField, String> formatsByField = new HashMap<>();
+  private final Map<String, ConflictTracker> versionConflictsByColumn = new HashMap<>();
+  private final Map<String, TextTimes> timesByColumn = new HashMap<>();
 
   private record VersionField(String columnName, String label, int fieldIndex) {}
 
@@ -156,24 +157,19 @@ public final class RowOrdering {
     return encodeBytes(value);
   }
 
-  /** An ISO 8601 timestamp sorts as its text in UTC, so that it has an order with other text. */
   private byte[] encodeTypedText(String columnName, byte[] value) {
     String text = new String(value, StandardCharsets.UTF_8).strip();
-    BigDecimal seconds = text.contains(":") ? ValueOrder.parseEpochSeconds(text) : null;
-    if (seconds == null && TextTimes.isUnsortable(text)) {
-      throw createNotationError(columnName);
+    if (text.isEmpty()) {
+      return encodeBytes(value);
     }
-    String format = seconds == null ? TextTimes.findFormat(text) : "ISO 8601";
-    if (format != null && !format.equals(formsByColumn.computeIfAbsent(columnName, _ -> format))) {
+    String sortableText =
+        timesByColumn.computeIfAbsent(columnName, _ -> new TextTimes()).convertText(text);
+    if (sortableText == null) {
       throw createNotationError(columnName);
     }
     checkVersionPadding(columnName, text);
-    String sortableText =
-        seconds == null ? TextTimes.replaceSeparator(text) : TextTimes.formatSortable(seconds);
     return encodeBytes(
-        seconds == null && sortableText.equals(text)
-            ? value
-            : sortableText.getBytes(StandardCharsets.UTF_8));
+        sortableText.equals(text) ? value : sortableText.getBytes(StandardCharsets.UTF_8));
   }
 
   private static KeymineException createNotationError(String columnName) {
@@ -185,22 +181,27 @@ public final class RowOrdering {
   /** Versions have the order of their bytes if the label and each field's length are constant. */
   private void checkVersionPadding(String columnName, String text) {
     Matcher version = VERSION.matcher(text);
-    if (!version.matches()) {
-      return;
+    boolean isVersion = version.matches();
+    if (versionConflictsByColumn
+        .computeIfAbsent(columnName, _ -> new ConflictTracker())
+        .addValue(isVersion, isVersion && changesFormat(columnName, version))) {
+      throw createError(
+          "'%s' has version numbers of different lengths or letter cases, whose bytes do not tell their order; pad them with zeros, or write them as plain numbers"
+              .formatted(columnName));
     }
+  }
+
+  private boolean changesFormat(String columnName, Matcher version) {
     String label = version.group("label");
     String[] fields = version.group("fields").split("\\.", -1);
     for (int i = 0; i < fields.length; i++) {
       String format = label + fields[i].length();
-      String previousFormat =
-          formatsByField.put(
-              new VersionField(columnName, label.toLowerCase(Locale.ROOT), i), format);
-      if (previousFormat != null && !previousFormat.equals(format)) {
-        throw createError(
-            "'%s' has version numbers of different lengths or letter cases, whose bytes do not tell their order; pad them with zeros, or write them as plain numbers"
-                .formatted(columnName));
+      VersionField field = new VersionField(columnName, label.toLowerCase(Locale.ROOT), i);
+      if (!format.equals(formatsByField.computeIfAbsent(field, _ -> format))) {
+        return true;
       }
     }
+    return false;
   }
 
   /** The sign, the exponent and the digits. */

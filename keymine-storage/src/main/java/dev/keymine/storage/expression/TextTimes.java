@@ -4,25 +4,25 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Tells whether the times in a column of declared text have the order of their bytes. */
+/** Orders the times in one column of declared text, or detects that their bytes have no order. */
 final class TextTimes {
-  private static final Pattern DATE_BEFORE_TIME =
-      Pattern.compile("\\A(\\d{4}-\\d\\d-\\d\\d) (?=\\d)");
-  private static final Pattern CODE = Pattern.compile("[A-Za-z0-9]++");
+  /** In 2027-01-07 08:00-12:00, the hyphen is more likely to start the end of a range. */
+  private static final Pattern RANGE = Pattern.compile("\\S++ \\d\\d:\\d\\d ?-\\d\\d:\\d\\d");
 
-  /** The dates without separators that a random code is unlikely to equal. */
-  private static final Pattern COMPACT_DATE =
-      TextNotations.compilePattern(
-          "\\d{0,2}" + TextNotations.MONTH + DateNotations.YEAR,
-          "\\d\\d" + TextNotations.MONTH + "\\d\\d");
+  private static final Pattern TIMESTAMP =
+      Pattern.compile(
+          "(?<date>\\d{4}-\\d\\d-\\d\\d)[T ]\\d\\d:\\d[\\d:.,]*+(?<suffix>.*+)", Pattern.DOTALL);
 
   /** An hour of one digit, or AM or PM. */
   private static final Pattern UNSORTABLE_HOUR =
-      TextNotations.compilePattern("(?<![\\d:])\\d:\\d\\d", ":\\d[\\d.]*+" + TimeOfDay.MERIDIEM);
+      TextNotations.compilePattern(
+          "\\A[^:]*?(?<!\\d)\\d:\\d\\d", "\\A[^:]*+:[\\d:.]++" + TimeOfDay.MERIDIEM);
 
   /** A padded hour, or days before one. */
   private static final Pattern SORTABLE_CLOCK =
@@ -31,58 +31,86 @@ final class TextTimes {
   private static final Pattern ZONE =
       Pattern.compile(":\\d[\\d.,]*+ ?(?<zone>[+-]\\d\\d(?::?\\d\\d)?|[A-Z]{2,3}T)\\z");
 
-  private TextTimes() {}
+  private static final Pattern UTC = Pattern.compile("(?: ?(?:Z|UTC|GMT|[+-][0:]++)){1,2}");
 
-  /** Returns text in UTC whose bytes have the order of {@code epochSeconds}. */
-  static String formatSortable(BigDecimal epochSeconds) {
+  /** What must be equal in all times that have it. */
+  private enum Property {
+    SEPARATOR,
+    ZONE,
+    DAY_DIGIT_COUNT
+  }
+
+  private final Map<Property, String> valuesByProperty = new EnumMap<>(Property.class);
+  private final ConflictTracker conflicts = new ConflictTracker();
+
+  /**
+   * Returns the text by whose bytes {@code text} sorts, or null if the column must be refused. Only
+   * an ISO 8601 timestamp changes: it gets the first one's separator, and is converted to UTC if it
+   * has a zone.
+   */
+  @Nullable String convertText(String text) {
+    Matcher timestamp = TIMESTAMP.matcher(text);
+    if (!timestamp.matches()) {
+      return isRefusedWithOtherText(text) ? null : text;
+    }
+    String suffix = RANGE.matcher(text).matches() ? "" : timestamp.group("suffix");
+    BigDecimal seconds = suffix.isEmpty() ? null : ValueOrder.parseEpochSeconds(text);
+    boolean isConflict = UNSORTABLE_HOUR.matcher(text).find();
+    if (!suffix.isEmpty() && !UTC.matcher(suffix).matches()) {
+      // A converted time has no order with one that stays in its zone.
+      isConflict |= changesProperty(Property.ZONE, seconds == null ? findZone(text) : "converted");
+    }
+    if (conflicts.addValue(/* hasNotation= */ true, isConflict)) {
+      return null;
+    }
+    int separatorIndex = timestamp.end("date");
+    String separator =
+        valuesByProperty.computeIfAbsent(
+            Property.SEPARATOR, _ -> text.substring(separatorIndex, separatorIndex + 1));
+    return seconds == null
+        ? timestamp.group("date") + separator + text.substring(separatorIndex + 1)
+        : formatUtc(seconds).replace("T", separator);
+  }
+
+  private boolean isRefusedWithOtherText(String text) {
+    String notation = DateNotations.findNotation(text, /* includesPadding= */ true);
+    TimeOfDay time = notation == null ? TimeOfDay.parseText(text) : null;
+    if (notation == null && (time == null || !time.suffix().isEmpty())) {
+      return conflicts.addValue(/* hasNotation= */ false, /* isConflict= */ false);
+    }
+    String zone = findZone(text);
+    boolean isConflict =
+        UNSORTABLE_HOUR.matcher(text).find()
+            || (!zone.isEmpty() && changesProperty(Property.ZONE, zone));
+    if (notation != null) {
+      isConflict |= !DateNotations.isByteOrdered(notation) || notation.contains("<n>");
+    } else {
+      Matcher clock = SORTABLE_CLOCK.matcher(text);
+      isConflict |=
+          !clock.lookingAt()
+              || changesProperty(
+                  Property.DAY_DIGIT_COUNT,
+                  String.valueOf(clock.end("days") - clock.start("days")));
+    }
+    return conflicts.addValue(/* hasNotation= */ true, isConflict);
+  }
+
+  private boolean changesProperty(Property property, String value) {
+    return !value.equals(valuesByProperty.computeIfAbsent(property, _ -> value));
+  }
+
+  /** Returns the empty string if {@code text} does not end in a zone. */
+  private static String findZone(String text) {
+    Matcher zone = ZONE.matcher(text);
+    return zone.find() ? zone.group("zone") : "";
+  }
+
+  private static String formatUtc(BigDecimal epochSeconds) {
     long nanos = epochSeconds.remainder(BigDecimal.ONE).movePointRight(9).longValue();
     String text =
         DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
             Instant.ofEpochSecond(epochSeconds.longValue(), nanos).atOffset(ZoneOffset.UTC));
     // An offset can move the last day of 9999 to +10000, whose sign precedes every digit.
     return text.startsWith("+") ? "9999-12-32" + text : text;
-  }
-
-  /** Gives a timestamp that was not parsed the separator of {@link #formatSortable}. */
-  static String replaceSeparator(String text) {
-    return DATE_BEFORE_TIME.matcher(text).replaceFirst("$1T");
-  }
-
-  /** Returns whether {@code text} is a date, time or duration in a notation without byte order. */
-  static boolean isUnsortable(String text) {
-    String notation = DateNotations.findNotation(text, /* includesPadding= */ true);
-    if (notation == null) {
-      return isClock(text)
-          && (!SORTABLE_CLOCK.matcher(text).lookingAt() || UNSORTABLE_HOUR.matcher(text).find());
-    }
-    if (CODE.matcher(text).matches()) {
-      return COMPACT_DATE.matcher(text).matches();
-    }
-    return (!DateNotations.isByteOrdered(notation)
-            || notation.contains("<n>")
-            || UNSORTABLE_HOUR.matcher(text).find())
-        && TextNotations.isTimeOrQuantity(text);
-  }
-
-  /**
-   * Returns what all sortable times of a column must share: their zone, or the length of their
-   * count of days. Returns null if {@code text} has byte order with any other text.
-   */
-  static @Nullable String findFormat(String text) {
-    boolean isClock = isClock(text);
-    Matcher zone = ZONE.matcher(text);
-    if (zone.find()
-        && (isClock || DateNotations.findNotation(text, /* includesPadding= */ true) != null)) {
-      return zone.group("zone");
-    }
-    Matcher clock = SORTABLE_CLOCK.matcher(text);
-    return isClock && clock.lookingAt()
-        ? "day digits: " + (clock.end("days") - clock.start("days"))
-        : null;
-  }
-
-  private static boolean isClock(String text) {
-    TimeOfDay time = TimeOfDay.parseText(text);
-    return time != null && time.suffix().isEmpty();
   }
 }
