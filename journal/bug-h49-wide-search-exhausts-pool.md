@@ -17,6 +17,6 @@ Beside one of 1,040 columns on two workers of 128 MB, six small jobs completed, 
 
 **Cost.**
 
-- With fewer than four threads or with very few values, counts of over a quarter of the pool could fit before. This fix refused them, which [H50](bug-h50-search-refused-although-counts-fit.md) corrects.
+- With fewer than four threads or with very few values, counts of over a quarter of the pool could fit before. They are now refused.
 - A wide search on a large table has fewer reducers: about 10 for 2,000 columns and heaps of 4 GB. That was not timed.
 - A search of 18 columns and 2,500,000 rows took 4.1 s (3.2-4.1) in one process, against 4.3 s (4.0-4.7) before. These are medians of three alternating runs on a shared machine.

@@ -1,4 +1,4 @@
-# H50: a search for foreign keys was refused although its counts fit
+# H50 (open): a search for foreign keys is refused although its counts fit
 
 **Found by** an independent tester of the fix for [H49](bug-h49-wide-search-exhausts-pool.md), which caused it.
 
@@ -7,10 +7,10 @@ Eight concurrent searches of 1,900 columns on one worker took 117 and 145 s, aga
 
 **Cause.** The limit was a quarter of the smallest pool, even of a worker without a part in the search. The driver also reserved the reply of a reducer on its own worker, which is the same memory as that reducer's counts.
 
-**Fix.** The limit is the driver's pool less the sum of earlier waves. Only replies from other workers are reserved in advance, and the sum after each wave.
+**Failed attempt.** In commit c23aa796, the limit is the driver's pool less the sum of earlier waves. Only replies from other workers are reserved in advance, and the sum after each wave.
 Counts near that limit exhaust the pool before they reach it. So after a failed reservation `MatchCounts` goes on adding their size, and ends in `limit_exceeded` if they can never fit, or else in a retry.
 
-| Search, in single runs on a shared machine | Before H49 | Now |
+| Search, in single runs on a shared machine | Before H49 | That commit |
 |---|---|---|
 | The two of the symptom | 1.6 s | 2.1 and 2.3 s |
 | The eight concurrent ones | 75 s, 8 retries | 76 s, 8 retries, in order |
@@ -20,12 +20,12 @@ Counts near that limit exhaust the pool before they reach it. So after a failed 
 
 **Rejected.** A limit by the reducer's own pool: a retry reaches a larger worker. Reserving the upper bound of a reply in full: it can exceed the pool although few columns match.
 
-**Tests.** In `WideForeignKeySearchTest`, `completesIfTheCountsTakeMostOfThePool` and `completesIfTheCountsExceedThePoolOfAnotherWorker` failed before the fix.
-`refusesCountsThatDoNotFitBesideTheSumOfEarlierWaves` covers the limit of several waves. No test has concurrent wide searches.
+**Why it was reverted.** A second independent tester ran such searches concurrently, on workers of 256 MB:
 
-**Cost and limits.** The first three follow from the code.
+- Each kept its sum of 64 MB between waves, so none had room for its next wave. Two searches stalled for 135 s or more, and four did not finish in 240 s.
+- A remote reply could be as large as the pool, but only a quarter was reserved. With four or eight searches, a worker exited with an `OutOfMemoryError` in 3 of 3 runs.
+- Another job's reservation halved a wave, and the second wave then ended in `limit_exceeded`.
 
-- A remote reply is reserved up to a quarter of the limit until it has arrived. The sum is reserved up to three quarters of the pool, so that the scans of composite keys fit beside it.
-- Counts just below the limit leave no memory for a wave's records, and are retried for two minutes.
-- Counts above the driver's pool are refused even if its heap could hold them, as with a small `--memory`.
-- A worker that is too small is still chosen as a reducer. 1,988 columns on workers of 1 GB and 96 MB took 64 s and 72 retries; before H49, they were unfinished after 90 s.
+A quick refusal is the lesser fault. Undoing H49 too would bring back its retries, and the `OutOfMemoryError` in the table above.
+
+**Tests.** In `WideForeignKeySearchTest`, `completesIfTheCountsTakeMostOfThePool` and `completesIfTheCountsExceedThePoolOfAnotherWorker` are expected to fail. No test has concurrent wide searches.

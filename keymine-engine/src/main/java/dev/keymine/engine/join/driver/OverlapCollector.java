@@ -7,13 +7,12 @@ import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.storage.spi.Snapshot;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Sums the replies to {@link CountOverlaps}, whose size is quadratic in the number of keys. */
 final class OverlapCollector {
   /**
-   * The replies of several reducers take at most this fraction of a memory pool. The reservation of
-   * the sum leaves the same fraction to the job's later scans and waves.
+   * The sum, the replies of a wave, and the counters of a reducer each take at most this fraction
+   * of a memory pool. One worker can have all three, and the wave's records.
    */
   private static final long POOL_DIVISOR = 4;
 
@@ -32,10 +31,7 @@ final class OverlapCollector {
     total = CountOverlaps.Reply.createEmpty(keyCount);
   }
 
-  /**
-   * Shuffles {@code keys}, and returns the counts of each, which it reserves in the empty account
-   * {@code memory}.
-   */
+  /** Shuffles {@code keys}, and returns the counts of each, which {@code memory} has reserved. */
   static List<CountOverlaps.KeyCounts> countOverlaps(
       ClusterSession session, List<Snapshot> tables, List<JoinKey> keys, MemoryAccount memory) {
     return keys.isEmpty()
@@ -45,11 +41,7 @@ final class OverlapCollector {
 
   private List<CountOverlaps.KeyCounts> collectCounts() {
     shuffle.shuffleValues(
-        () ->
-            Math.clamp(
-                session.workers.getMinMemoryBytes() / POOL_DIVISOR / computeMaxReplyBytes(),
-                1,
-                Integer.MAX_VALUE),
+        () -> Math.clamp(getMaxMatchBytes() / computeMaxReplyBytes(), 1, Integer.MAX_VALUE),
         this::addWave);
     for (int key = 0; key < keyCount; key++) {
       shuffle.checkRowCount(key, total.keys().get(key).rowCount());
@@ -58,34 +50,27 @@ final class OverlapCollector {
   }
 
   private void addWave(Wave wave) {
-    long poolBytes = session.context.config().memoryBytes();
-    long maxMatchBytes = poolBytes - total.countMatchBytes();
-    CountOverlaps.Reply sum;
-    try (MemoryAccount replyMemory = new MemoryAccount(session.context.getMemory(session.tag))) {
-      // The upper bound can be far above a reply's size, so it must not fill the pool.
-      replyMemory.reserve(
-          Math.min(
-              maxMatchBytes / POOL_DIVISOR, countRemoteReducers(wave) * computeMaxReplyBytes()));
+    long maxMatchBytes = getMaxMatchBytes();
+    long previousBytes = total.countMatchBytes();
+    long replyBytes = Math.min(maxMatchBytes, wave.getReducerCount() * computeMaxReplyBytes());
+    memory.reserve(replyBytes);
+    try {
       // This order leaves the arrays of the total unchanged, in case the wave is repeated.
-      sum =
+      total =
           wave
               .callAllReducers(
                   part -> new CountOverlaps(session.tag, shuffle.getValues(part), maxMatchBytes))
               .stream()
               .reduce(CountOverlaps.Reply.createEmpty(keyCount), CountOverlaps.Reply::merge)
               .merge(total);
+    } finally {
+      memory.release(replyBytes - (total.countMatchBytes() - previousBytes));
     }
-    memory.reserve(
-        Math.min(sum.countMatchBytes(), poolBytes - poolBytes / POOL_DIVISOR)
-            - memory.getReservedBytes());
-    total = sum;
+    CountOverlaps.checkMatchBytes(total.countMatchBytes(), maxMatchBytes);
   }
 
-  /** A reducer on the driver's worker reserves its counts itself, and its reply is no copy. */
-  private long countRemoteReducers(Wave wave) {
-    return IntStream.range(0, wave.getReducerCount())
-        .filter(i -> !wave.getPart(i).getWorkerId().equals(session.context.config().workerId()))
-        .count();
+  private long getMaxMatchBytes() {
+    return session.workers.getMinMemoryBytes() / POOL_DIVISOR;
   }
 
   private long computeMaxReplyBytes() {

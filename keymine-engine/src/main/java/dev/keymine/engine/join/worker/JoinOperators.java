@@ -33,9 +33,6 @@ import java.util.stream.Stream;
 
 /** The worker's side of joins. */
 public record JoinOperators(WorkerContext context) {
-  /** Several copies of the match counts take at most this fraction of the memory pool. */
-  private static final long MATCH_POOL_DIVISOR = 4;
-
   private record StoreKey(long scanId) {}
 
   /** Collects the values of key 0 that key 1 lacks. */
@@ -150,8 +147,7 @@ public record JoinOperators(WorkerContext context) {
     // Threads share their match counts unless each can have its own.
     int copyCount =
         Math.clamp(
-            Math.min(request.maxMatchBytes(), context.config().memoryBytes() / MATCH_POOL_DIVISOR)
-                / CountOverlaps.computeMatchBytes(keyCount, keyCount),
+            request.maxMatchBytes() / CountOverlaps.computeMatchBytes(keyCount, keyCount),
             1,
             context.config().threadCount());
     try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {

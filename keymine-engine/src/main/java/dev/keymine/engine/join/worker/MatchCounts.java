@@ -1,13 +1,10 @@
 package dev.keymine.engine.join.worker;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
 import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.runtime.MemoryAccount;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The rows and values that each key has in common with each other key. Thread-safe. */
 final class MatchCounts {
@@ -16,17 +13,8 @@ final class MatchCounts {
   private final MemoryAccount memory;
   private final AtomicLong sizeBytes = new AtomicLong();
 
-  /**
-   * A failed reservation. After it only {@link #sizeBytes} grows, so that counts above {@link
-   * #maxBytes} end in {@code LIMIT_EXCEEDED}, which the driver does not retry.
-   */
-  private volatile @Nullable KeymineException reservationFailure;
-
   /** The arrays are by other key, and empty until the first match. */
   private static final class Key {
-    @GuardedBy("this")
-    boolean hasMatch;
-
     @GuardedBy("this")
     long[] rowCounts = {};
 
@@ -45,17 +33,13 @@ final class MatchCounts {
     Key key = keys[keyIndex];
     long rowCount = group.rowCounts[keyIndex];
     synchronized (key) {
-      if (!key.hasMatch) {
-        key.hasMatch = true;
+      if (key.rowCounts.length == 0) {
         long bytes = CountOverlaps.computeMatchBytes(1, keys.length);
-        CountOverlaps.checkMatchBytes(sizeBytes.addAndGet(bytes), maxBytes);
-        if (tryReserveBytes(bytes)) {
-          key.valueCounts = new long[keys.length];
-          key.rowCounts = new long[keys.length];
-        }
-      }
-      if (reservationFailure != null || key.rowCounts.length == 0) {
-        return;
+        CountOverlaps.checkMatchBytes(sizeBytes.get() + bytes, maxBytes);
+        memory.reserve(bytes);
+        sizeBytes.addAndGet(bytes);
+        key.valueCounts = new long[keys.length];
+        key.rowCounts = new long[keys.length];
       }
       for (int i = 0; i < group.keyCount; i++) {
         key.rowCounts[group.keyIndexes[i]] += rowCount;
@@ -64,28 +48,8 @@ final class MatchCounts {
     }
   }
 
-  private boolean tryReserveBytes(long bytes) {
-    if (reservationFailure != null) {
-      return false;
-    }
-    try {
-      memory.reserve(bytes);
-      return true;
-    } catch (KeymineException e) {
-      if (e.getCode() != ErrorCode.MEMORY_EXHAUSTED) {
-        throw e;
-      }
-      reservationFailure = e;
-      return false;
-    }
-  }
-
-  /** Returns a reply that has only the matches, or throws {@link #reservationFailure}. */
+  /** Returns a reply that has only the matches. */
   CountOverlaps.Reply getCounts() {
-    KeymineException failure = reservationFailure;
-    if (failure != null) {
-      throw failure;
-    }
     return new CountOverlaps.Reply(Stream.of(keys).map(MatchCounts::getKeyCounts).toList());
   }
 
