@@ -26,6 +26,8 @@ Counts near that limit exhaust the pool before they reach it. So after a failed 
 - A remote reply could be as large as the pool, but only a quarter was reserved. With four or eight searches, a worker exited with an `OutOfMemoryError` in 3 of 3 runs.
 - Another job's reservation halved a wave, and the second wave then ended in `limit_exceeded`.
 
+Without that commit, they are refused at once. On 512 MB, eight concurrent searches were exact after 121 s, against 66 s before H49 (one run each).
+
 A quick refusal is the lesser fault. Undoing H49 too would bring back its retries, and the `OutOfMemoryError` in the table above.
 
 **Tests.** In `WideForeignKeySearchTest`, `completesIfTheCountsTakeMostOfThePool` and `completesIfTheCountsExceedThePoolOfAnotherWorker` are expected to fail. No test has concurrent wide searches.

@@ -53,8 +53,9 @@ final class TextTimes {
     if (!timestamp.matches()) {
       return isRefusedWithOtherText(text) ? null : text;
     }
-    String suffix = RANGE.matcher(text).matches() ? "" : timestamp.group("suffix");
-    BigDecimal seconds = suffix.isEmpty() ? null : ValueOrder.parseEpochSeconds(text);
+    boolean isRange = RANGE.matcher(text).matches();
+    String suffix = isRange ? "" : timestamp.group("suffix");
+    BigDecimal seconds = isRange ? null : ValueOrder.parseEpochSeconds(text);
     boolean isConflict = UNSORTABLE_HOUR.matcher(text).find();
     if (!suffix.isEmpty() && !UTC.matcher(suffix).matches()) {
       // A converted time has no order with one that stays in its zone.

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +88,13 @@ class TextColumnOrderingTest {
       })
   void refusesTimesAndVersionsWhoseBytesHaveAnotherOrder(String values) {
     assertThatThrownBy(() -> createKeys(values)).hasMessageStartingWith("keep_by: 'updated' has");
+  }
+
+  @Test
+  void givesOneInstantOneKey() {
+    assertThat(createKeys("2027-01-07 10:00:00.500;2027-01-07T05:00:00.5-05:00"))
+        .map(HexFormat.of()::formatHex)
+        .satisfies(keys -> assertThat(keys.getFirst()).isEqualTo(keys.getLast()));
   }
 
   private List<byte[]> createKeys(String values) {
