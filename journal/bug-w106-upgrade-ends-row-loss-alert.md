@@ -21,3 +21,23 @@ and no alert became a pass. In one, a later check with new limits passed, since 
 
 **Remainder.** Limits that 0.3.0 only reported as `SKIPPED` count as new, so they start from a loss that more lenient limits have passed. The deletion of such a check records no limits, so counting it
 would make a verdict depend on `prune`; no fix was tried. `CheckDeletionTest.keepsALossAfterAnOlderCheckThatSkippedTheRule` is expected to fail.
+
+## Regression: a repaired load failed every night
+
+**Found by** an independent tester of the fix.
+
+**Symptom.** Under 0.3.0, loads of 1,000, 500 and 1,000 rows were checked with two-sided limits, and then with lenient ones. After the upgrade, every load of 1,000 rows failed against the 500, and a new loss to 500 passed.
+
+**Cause.** The start at the last failure's baseline was tried even if that version had itself broken the limits, so its repair counted as an increase.
+
+**Fix.** An increase from such a version is ignored if the snapshot passes both the selected baseline and the version against which that one failed, which must not have broken the limits.
+
+**Failed attempts.** Dropping every smaller baseline that had broken the limits selected a still smaller one, and turned 6 later loss alerts of 20,000 simulated series into passes.
+Requiring only a pass of the selected baseline ended the alert after a partial repair (920, 250 and 500 rows).
+
+**Tests.** `CheckDeletionTest.passesARepairedLoadThatAnOlderFailureComparedWithTheLoss` failed before. `keepsALossAfterTwoIncreasesThatBrokeTheOlderRule` and `keepsTheAlertAfterAPartialRepairOfAnOlderLoss` cover the failed attempts.
+
+**Cost.** At most one more report is read for a submit. Of 100,000 simulated series from the two testers' generators, 89 changed: 191 increase alerts became passes, 43 passes became loss alerts, and no loss alert became a pass.
+In four of the 89, a new pass is an increase that the new release alone reports.
+
+**Remainder.** The false alert stays if the bad load was too large, since its repair looks like a loss, or if it was compared with another bad load. Accepting the repaired snapshot ends it.

@@ -239,7 +239,7 @@ public final class BaselineSelector {
   /**
    * The start of limits that have failed under release 0.3.0 can be ambiguous. Selects a baseline
    * from each possible start, and returns the largest that the current snapshot fails. If it fails
-   * none, returns that of {@link #findStartIndex}.
+   * none, or is a repaired load, returns that of {@link #findStartIndex}.
    *
    * @param reportedNames the baselines in the reports of the last failures of these limits
    */
@@ -258,6 +258,13 @@ public final class BaselineSelector {
         .flatMap(Function.identity())
         .filter(baseline -> !rule.allowsChange(baseline.rowCount(), current.rowCount()))
         .max(Comparator.comparingLong(Member::rowCount))
+        // A repaired load passes selected, and the version against which the smaller load failed.
+        .filter(baseline ->
+            baseline.rowCount() > current.rowCount()
+                || !rule.allowsChange(selected.rowCount(), current.rowCount())
+                || Stream.ofNullable(findFailedBaseline(baseline, earlier, series))
+                    .filter(each -> !collectFailedNames(series).contains(each.name()))
+                    .noneMatch(each -> rule.allowsChange(each.rowCount(), current.rowCount())))
         .orElse(selected);
   }
 

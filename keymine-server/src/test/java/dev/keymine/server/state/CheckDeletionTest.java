@@ -248,6 +248,60 @@ class CheckDeletionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void passesARepairedLoadThatAnOlderFailureComparedWithTheLoss(boolean deletesChecks) {
+    createSnapshots(1_000, 500, 1_000, 1_000, 500, 2_000);
+    Contract bounded = SeriesSimulator.createContract("10%", new ErrorLimit("20%"), 0);
+    for (int version : List.of(2, 3)) {
+      series.runOlderCheck(new Check(OWNER, version, bounded, Status.FAILED));
+      series.advanceClock();
+      runOlderChecks(version, "60%");
+    }
+    deleteChecksIf(deletesChecks);
+
+    assertThat(series.runCheck(new Check(OWNER, 4, bounded, Status.FAILED)))
+        .startsWith("PASSED against orders-v3");
+    for (int version : List.of(5, 6)) {
+      assertThat(series.runCheck(new Check(OWNER, version, bounded, Status.FAILED)))
+          .startsWith("FAILED against orders-v4");
+    }
+  }
+
+  @Test
+  void keepsALossAfterTwoIncreasesThatBrokeTheOlderRule() {
+    createSnapshots(250, 500, 1_000, 1_000, 250);
+    Contract bounded = SeriesSimulator.createContract("10%", new ErrorLimit("20%"), 0);
+    runOlderChecks(1, "60%");
+    for (int version : List.of(2, 3)) {
+      series.runOlderCheck(new Check(OWNER, version, bounded, Status.FAILED));
+      series.advanceClock();
+      runOlderChecks(version, "60%");
+    }
+
+    for (int version : List.of(4, 5)) {
+      assertThat(series.runCheck(new Check(OWNER, version, bounded, Status.FAILED)))
+          .startsWith("FAILED against orders-v2");
+    }
+  }
+
+  @Test
+  void keepsTheAlertAfterAPartialRepairOfAnOlderLoss() {
+    createSnapshots(1_000, 250, 500, 500);
+    runOlderChecks(1, "60%");
+    Contract bounded = SeriesSimulator.createContract("10%", new ErrorLimit("20%"), 0);
+    series.runOlderCheck(
+        new Check(
+            OWNER,
+            2,
+            SeriesSimulator.createContract("10%", new ErrorLimit("20%"), 2_000),
+            Status.WARNED));
+    series.deleteOlderSnapshot(1);
+    series.runOlderCheck(new Check(OWNER, 3, bounded, Status.WARNED));
+
+    assertThat(series.runCheck(new Check(OWNER, 4, bounded, Status.WARNED))).startsWith("WARNED");
+  }
+
   @Test
   @ExpectedFailure(bug = "W106", message = "PASSED against orders-v2")
   void keepsALossAfterAnOlderCheckThatSkippedTheRule() {
