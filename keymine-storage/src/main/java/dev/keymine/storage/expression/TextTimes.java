@@ -111,6 +111,8 @@ final class TextTimes {
     String text =
         DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
             Instant.ofEpochSecond(epochSeconds.longValue(), nanos).atOffset(ZoneOffset.UTC));
+    // Without its zero seconds, 10:00 still precedes other text that starts with it.
+    text = text.endsWith(":00") ? text.substring(0, text.length() - 3) : text;
     // An offset can move the last day of 9999 to +10000, whose sign precedes every digit.
     return text.startsWith("+") ? "9999-12-32" + text : text;
   }
