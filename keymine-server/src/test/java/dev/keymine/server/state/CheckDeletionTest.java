@@ -268,6 +268,21 @@ class CheckDeletionTest {
     }
   }
 
+  /** The repair of a load that was too large has the form of a loss. */
+  @Test
+  @ExpectedFailure(bug = "W106", message = "FAILED against orders-v2")
+  void passesARepairedLoadAfterAnOlderLoadThatWasTooLarge() {
+    createSnapshots(1_000, 2_000, 1_000, 1_000);
+    Contract bounded = SeriesSimulator.createContract("10%", new ErrorLimit("20%"), 0);
+    for (int version : List.of(2, 3)) {
+      series.runOlderCheck(new Check(OWNER, version, bounded, Status.FAILED));
+      series.advanceClock();
+      runOlderChecks(version, "60%");
+    }
+
+    assertThat(series.runCheck(new Check(OWNER, 4, bounded, Status.FAILED))).startsWith("PASSED");
+  }
+
   @Test
   void keepsALossAfterTwoIncreasesThatBrokeTheOlderRule() {
     createSnapshots(250, 500, 1_000, 1_000, 250);
