@@ -40,4 +40,7 @@ Requiring only a pass of the selected baseline ended the alert after a partial r
 **Cost.** At most one more report is read for a submit. Of 100,000 simulated series from the two testers' generators, 89 changed: 191 increase alerts became passes, 43 passes became loss alerts, and no loss alert became a pass.
 In four of the 89, a new pass is an increase that the new release alone reports. On real processes, 240 such series had the same 1,129 verdicts before and after, and both testers' scripts pass (one run each).
 
-**Remainder.** The false alert stays if the bad load was too large, since its repair looks like a loss, or if it was compared with another bad load. Accepting the repaired snapshot ends it. `passesARepairedLoadAfterAnOlderLoadThatWasTooLarge` is an expected failure.
+The next tester had two losses in a row (1,000, 700, 400, 1,000): the 400 became the baseline, and a new loss to 400 passed. The search for the last good version now follows the whole chain of failures.
+`failsANewLossAfterTheRepairOfTwoOlderLosses` failed before.
+
+**Remainder.** The false alert stays if the bad load was too large, since its repair looks like a loss. That load then stays the baseline, so growth to its size passes. Accepting the repaired snapshot ends it. `passesARepairedLoadAfterAnOlderLoadThatWasTooLarge` is an expected failure.

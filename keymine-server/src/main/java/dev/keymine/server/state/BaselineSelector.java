@@ -114,7 +114,7 @@ public final class BaselineSelector {
     Series series = readSeries();
     List<Approval> approvals = new ArrayList<>(series.approvals);
     if (approvals.stream()
-        .filter(BaselineSelector::isAcceptance)
+        .filter(Approval::isAcceptance)
         .map(Approval::snapshotId)
         .anyMatch(current.id()::equals)) {
       return current;
@@ -225,7 +225,7 @@ public final class BaselineSelector {
         end = start;
       } while (start >= 0 && failedNames.contains(earlier.get(start).name()));
     }
-    return Math.max(start, findLastIndex(earlier, approvals, BaselineSelector::isAcceptance));
+    return Math.max(start, findLastIndex(earlier, approvals, Approval::isAcceptance));
   }
 
   /** Returns the names of the snapshots that broke this check's limits under release 0.3.0. */
@@ -258,24 +258,28 @@ public final class BaselineSelector {
         .flatMap(Function.identity())
         .filter(baseline -> !rule.allowsChange(baseline.rowCount(), current.rowCount()))
         .max(Comparator.comparingLong(Member::rowCount))
-        // A repaired load passes selected, and the version against which the smaller load failed.
         .filter(baseline ->
             baseline.rowCount() > current.rowCount()
                 || !rule.allowsChange(selected.rowCount(), current.rowCount())
-                || Stream.ofNullable(findFailedBaseline(baseline, earlier, series))
-                    .filter(each -> !collectFailedNames(series).contains(each.name()))
-                    .noneMatch(each -> rule.allowsChange(each.rowCount(), current.rowCount())))
+                || !isRepairOf(baseline, earlier, series))
         .orElse(selected);
   }
 
-  /**
-   * Returns the snapshot against which {@code first} broke these limits under release 0.3.0, unless
-   * {@code first} has since passed them or been accepted.
-   */
+  /** Whether the current snapshot passes the last good version before the failures up to load. */
+  private boolean isRepairOf(Member load, List<Member> earlier, Series series) {
+    Set<String> failedNames = new HashSet<>(collectFailedNames(series));
+    Member baseline = findFailedBaseline(load, earlier, series);
+    while (baseline != null && failedNames.remove(baseline.name())) {
+      baseline = findFailedBaseline(baseline, earlier, series);
+    }
+    return baseline != null && rule.allowsChange(baseline.rowCount(), current.rowCount());
+  }
+
+  /** Returns what {@code first} failed against under 0.3.0, unless it has been approved since. */
   private @Nullable Member findFailedBaseline(Member first, List<Member> earlier, Series series) {
     if (series.approvals.stream()
         .filter(approval -> approval.snapshotId().equals(first.id()))
-        .anyMatch(approval -> hasSameLimits(approval) || isAcceptance(approval))) {
+        .anyMatch(approval -> hasSameLimits(approval) || approval.isAcceptance())) {
       return null;
     }
     Member baseline =
@@ -313,7 +317,7 @@ public final class BaselineSelector {
     if (findLastIndex(earlier, approvals, this::hasSameLimits) >= 0) {
       return List.of();
     }
-    int acceptanceIndex = findLastIndex(earlier, approvals, BaselineSelector::isAcceptance);
+    int acceptanceIndex = findLastIndex(earlier, approvals, Approval::isAcceptance);
     Function<List<Member>, Member> selectFromLastPass =
         prefix -> {
           int start = Math.max(findLastIndex(prefix, approvals, _ -> true), acceptanceIndex);
@@ -419,10 +423,6 @@ public final class BaselineSelector {
 
   private boolean hasSameLimits(Approval approval) {
     return approval.equals(Approval.ofPass(approval.snapshotId(), approval.userName(), rule));
-  }
-
-  private static boolean isAcceptance(Approval approval) {
-    return approval.equals(Approval.ofAcceptance(approval.snapshotId(), approval.userName()));
   }
 
   /**

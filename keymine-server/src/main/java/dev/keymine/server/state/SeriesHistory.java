@@ -104,6 +104,10 @@ public final class SeriesHistory {
       return new Approval(snapshotId, userName, null, null);
     }
 
+    boolean isAcceptance() {
+      return equals(ofAcceptance(snapshotId, userName));
+    }
+
     /** Returns null unless {@code job} is a complete check that approves its snapshot. */
     static @Nullable Approval findApproval(JobRecord job) {
       JobSubmission check = job.submission();

@@ -284,6 +284,20 @@ class CheckDeletionTest {
   }
 
   @Test
+  void failsANewLossAfterTheRepairOfTwoOlderLosses() {
+    createSnapshots(1_000, 700, 400, 1_000, 1_000, 400);
+    Contract bounded = SeriesSimulator.createContract("10%", new ErrorLimit("20%"), 0);
+    for (int version : List.of(2, 3, 4)) {
+      series.runOlderCheck(new Check(OWNER, version, bounded, Status.FAILED));
+      series.advanceClock();
+      runOlderChecks(version, "60%");
+    }
+
+    assertThat(series.runCheck(new Check(OWNER, 5, bounded, Status.FAILED))).startsWith("PASSED");
+    assertThat(series.runCheck(new Check(OWNER, 6, bounded, Status.FAILED))).startsWith("FAILED");
+  }
+
+  @Test
   void keepsALossAfterTwoIncreasesThatBrokeTheOlderRule() {
     createSnapshots(250, 500, 1_000, 1_000, 250);
     Contract bounded = SeriesSimulator.createContract("10%", new ErrorLimit("20%"), 0);

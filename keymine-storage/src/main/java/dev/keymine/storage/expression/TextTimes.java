@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Orders the times in one column of declared text, or detects that their bytes have no order. */
 final class TextTimes {
   /** In 2027-01-07 08:00-12:00, the hyphen is more likely to start the end of a range. */
-  private static final Pattern RANGE = Pattern.compile("\\S++ \\d\\d:\\d\\d ?-\\d\\d:\\d\\d");
+  private static final Pattern RANGE =
+      Pattern.compile("\\S++ \\d\\d:\\d\\d ?-\\d\\d:\\d\\d|.*-\\d\\d:\\d\\d:\\d\\d");
 
   private static final Pattern TIMESTAMP =
       Pattern.compile(
@@ -29,7 +30,8 @@ final class TextTimes {
       Pattern.compile("\\d\\d:|(?<days>\\d++) days?(?:,? \\d\\d:|\\z)");
 
   private static final Pattern ZONE =
-      Pattern.compile(":\\d[\\d.,]*+ ?(?<zone>[+-]\\d\\d(?::?\\d\\d)?|[A-Z]{2,3}T)\\z");
+      Pattern.compile(
+          ":\\d[\\d.,]*+ ?(?<zone>[+-]\\d\\d(?::?\\d\\d)?|[A-Z]{2,3}T)(?: [A-Z]{3,5}|\\[[^]]++])?\\z");
 
   private static final Pattern UTC = Pattern.compile("(?: ?(?:Z|UTC|GMT|[+-][0:]++)){1,2}");
 
@@ -54,12 +56,13 @@ final class TextTimes {
       return isRefusedWithOtherText(text) ? null : text;
     }
     boolean isRange = RANGE.matcher(text).matches();
-    String suffix = isRange ? "" : timestamp.group("suffix");
+    String suffix = timestamp.group("suffix");
     BigDecimal seconds = isRange ? null : ValueOrder.parseEpochSeconds(text);
     boolean isConflict = UNSORTABLE_HOUR.matcher(text).find();
-    if (!suffix.isEmpty() && !UTC.matcher(suffix).matches()) {
-      // A converted time has no order with one that stays in its zone.
-      isConflict |= changesProperty(Property.ZONE, seconds == null ? findZone(text) : "converted");
+    if (!suffix.isEmpty()) {
+      // A time in UTC has no order with one that stays in its zone.
+      boolean isUtc = seconds != null || UTC.matcher(suffix).matches();
+      isConflict |= changesProperty(Property.ZONE, isUtc ? "UTC" : isRange ? "" : findZone(text));
     }
     if (conflicts.addValue(/* hasNotation= */ true, isConflict)) {
       return null;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.TestTables;
 import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -40,7 +41,9 @@ class TextColumnOrderingTest {
         "2027-01-07T10:00:00-05:00;9999-12-31T23:59:59Z;9999-12-31 23:59:59 -0500;9999-12-31 23:59:59 -0800",
         "2027-01-07 10:00:00;2027-01-07 10:00:00,123;2027-01-07 11:00:00 +0000 UTC;2027-01-07 12:00;2027-01-07 24:00:00",
         "2027-01-07 08:00-12:00;2027-01-07 09:00-10:00;2027-01-07 16:00-18:00;2027-01-08 00:00-04:00",
-        "2027-01-07 09:00;2027-01-07 09:00 (2);2027-01-07 10:00:00Z;2027-01-07 11;2027-01-07 EOD",
+        "2027-01-07 09:00;2027-01-07 09:00 (2)",
+        "2027-01-07 09:00;2027-01-07 10:00:00Z;2027-01-07 11;2027-01-07 EOD",
+        "2027-01-07 08:00:00-12:00:00;2027-01-07 09:00:00-10:00:00",
         "2027-01-07 001;2027-01-07 3fa9c12;2027-01-07 A01;2027-01-07 a1b2c3d",
         "0a1b2c3;10-4711;10-4712;11-2021;5f3e2d1;6f3e2d1;70feb37",
         "0AB1CD;0XY2ZW;1AB2CD;1MAY27;3DEC45XY;V12345;V1235A;dec2019a-1111-4111-8111-111111111111;dec2019a1111411181111111111111ab",
@@ -80,6 +83,10 @@ class TextColumnOrderingTest {
         "REV9A;REV10A",
         "v9a;v10a",
         "1MAY27",
+        "2027-01-07 09:30:15-05:00;2027-01-07 10:00-05:00",
+        "2027-10-31 01:30:00 BST;2027-10-31 01:10:00 GMT",
+        "2027-10-31 02:30:00 +0200 CEST;2027-10-31 02:10:00 +0100 CET",
+        "2027-01-07T11:00:00+01:00[Europe/Paris];2027-01-07T10:00:00-05:00[America/New_York]",
         "2027-09-30 9:05",
         "2027-01-07T10:00:00-05:00;2027-01-07T11:00:00-05:00[America/New_York]",
         "2027-01-07 10:00:00-05:00;2027-01-07 11:00:00 -0500 EST",
@@ -88,6 +95,14 @@ class TextColumnOrderingTest {
       })
   void refusesTimesAndVersionsWhoseBytesHaveAnotherOrder(String values) {
     assertThatThrownBy(() -> createKeys(values)).hasMessageStartingWith("keep_by: 'updated' has");
+  }
+
+  /** A window of delivery has the same form. */
+  @Test
+  @ExpectedFailure(bug = "W112", message = "is not sorted")
+  void ordersOffsetsAfterTimesWithoutSeconds() {
+    assertThat(createKeys("2027-01-07 11:00-03:00;2027-01-07 10:00-05:00"))
+        .isSortedAccordingTo(Arrays::compareUnsigned);
   }
 
   @Test
