@@ -37,7 +37,7 @@ Each has a case that failed before. Three cases that refused a single value now 
 Twelve cases failed before. A first version left times without a zone as they were, so equal instants did not tie (`givesOneInstantOneKey`). `2027-09-30 9:05` is now refused, as the first test had expected, and the ordering cases also require distinct keys.
 
 A third tester found that `08:00:00-12:00:00` was still converted, that `10:00-05:00` stayed local beside converted times, and that `BST` beside `GMT`, or Go's and Java's zone names, were ordered as bytes.
-The first is now a range, and the others are refused; five cases failed before.
+The first is now a range, and the others are refused; five cases failed before. Taking every offset with seconds for a range refused the local mean times of old dates, so a range must end in 00 or 59.
 
 **What remains.** `2027-01-07T08:00-12:00` is a timestamp, even if a window was meant, and `2027-01-07 10:00-05:00` is not converted. A column in which other text is always the majority is ordered as bytes, as before. Beside converted times, a time without an offset counts as UTC, as in CSV, and `10:00:00.123-0002` has an offset. Of the tester's 70 small columns, 21 that bytes order rightly are refused, such as `v1.9.12` beside `v2.0.0`. In CSV, such a window is still a timestamp, as ISO 8601 has it.
 

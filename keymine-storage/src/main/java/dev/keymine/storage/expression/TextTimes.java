@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders the times in one column of declared text, or detects that their bytes have no order. */
 final class TextTimes {
-  /** In 2027-01-07 08:00-12:00, the hyphen is more likely to start the end of a range. */
+  /** The hyphen of 08:00-12:00 or 08:00:00-11:59:59 is in a range. -03:30:52 is an old offset. */
   private static final Pattern RANGE =
-      Pattern.compile("\\S++ \\d\\d:\\d\\d ?-\\d\\d:\\d\\d|.*-\\d\\d:\\d\\d:\\d\\d");
+      Pattern.compile("\\S++ \\d\\d:\\d\\d ?-\\d\\d:\\d\\d|.*-\\d\\d:\\d\\d:(?:00|59)");
 
   private static final Pattern TIMESTAMP =
       Pattern.compile(
