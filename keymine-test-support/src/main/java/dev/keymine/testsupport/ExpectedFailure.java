@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** The bug's id in the README's known issues. */
+  /** The bug's id in docs/known-issues.md. */
   String bug();
 
   /** A part of the class name or message of the failure, or of one of its causes. */
