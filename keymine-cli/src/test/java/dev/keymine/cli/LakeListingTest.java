@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.storage.file.LocalFile;
 import dev.keymine.storage.parquet.ParquetSchemas;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.TableColumn;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +49,9 @@ class LakeListingTest {
     assertThat(
             ParquetSchemas.readIntegerWidths(
                 new LocalFile(listing),
-                List.of(new TableColumn("id", "int64", null), new TableColumn("i", "int64", null))))
+                List.of(
+                    new TableColumn("id", DataType.INT64, null),
+                    new TableColumn("i", DataType.INT64, null))))
         .containsExactly(Long.SIZE, Integer.SIZE);
   }
 

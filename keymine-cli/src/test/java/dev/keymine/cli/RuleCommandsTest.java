@@ -6,6 +6,7 @@ import dev.keymine.client.json.JsonObject;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.file.LocalFile;
 import dev.keymine.storage.parquet.ParquetSchemas;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.TableColumn;
 import java.io.IOException;
@@ -306,7 +307,7 @@ class RuleCommandsTest {
         .runCommand("violations", uneven, "--header", "--lhs", "id", "--output", listing)
         .assertSuccess();
     assertThat(ShardReaders.inferSchema(listing, InputOptions.DEFAULT).columns())
-        .extracting(TableColumn::type)
+        .extracting(column -> column.type().toString())
         .endsWith("text", "binary", "text");
   }
 
@@ -494,14 +495,14 @@ class RuleCommandsTest {
     assertThat(
             ShardReaders.inferSchema(listing, InputOptions.DEFAULT).columns().stream()
                 .skip(4)
-                .map(TableColumn::type))
+                .map(column -> column.type().toString()))
         .containsExactlyElementsOf(
             ShardReaders.inferSchema(table, InputOptions.DEFAULT).columns().stream()
-                .map(column -> column.type().replace("interval", "text"))
+                .map(column -> column.type().toString().replace("interval", "text"))
                 .toList());
     assertThat(
             ParquetSchemas.readIntegerWidths(
-                new LocalFile(listing), List.of(new TableColumn("id", "int64", null))))
+                new LocalFile(listing), List.of(new TableColumn("id", DataType.INT64, null))))
         .containsExactly(Integer.SIZE);
     assertThat(listRows(listing, "--lhs", "id", "--exclude-columns", "_group,_shard,_row,_keep"))
         .isEqualTo(listRows(table, "--lhs", "id"))

@@ -12,6 +12,7 @@ import dev.keymine.server.scheduler.JobViews;
 import dev.keymine.server.state.DriverPlacement;
 import dev.keymine.server.state.StoredResult;
 import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
@@ -33,7 +34,7 @@ public final class Fixtures {
   public static Snapshot createSnapshot(String name, int columnCount) {
     List<TableColumn> columns =
         IntStream.range(0, columnCount)
-            .mapToObj(i -> new TableColumn("c" + i, "text", null))
+            .mapToObj(i -> new TableColumn("c" + i, DataType.TEXT, null))
             .toList();
     Shard shard = new Shard("s0", List.of(new ShardLocation("worker-0", "s0.csv")), 10, "sum", 5);
     return new Snapshot(

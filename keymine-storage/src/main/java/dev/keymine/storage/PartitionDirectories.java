@@ -3,6 +3,7 @@ package dev.keymine.storage;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.lake.PartitionFilter;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableColumn.Origin;
@@ -77,7 +78,7 @@ public final class PartitionDirectories {
   }
 
   private static TableColumn createColumn(String name, List<String> paths, boolean unionByName) {
-    TableColumn column = new TableColumn(name, "text", null, Origin.DIRECTORY);
+    TableColumn column = new TableColumn(name, DataType.TEXT, null, Origin.DIRECTORY);
     for (String path : paths) {
       if (findDirectory(path, name) == null) {
         column = column.markMissing(path, unionByName);

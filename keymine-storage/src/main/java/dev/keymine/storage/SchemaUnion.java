@@ -8,6 +8,7 @@ import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.parquet.InexactIntegers;
 import dev.keymine.storage.parquet.ParquetSchemas;
 import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.InputOptions;
@@ -118,7 +119,7 @@ public record SchemaUnion(
   private static @Nullable TableSchema readCsvSchema(DataFile file, TableSchema first) {
     List<TableColumn> columns = new ArrayList<>();
     for (String name : ShardReaders.readColumnNames(file, first)) {
-      columns.add(new TableColumn(name, "text", null));
+      columns.add(new TableColumn(name, DataType.TEXT, null));
     }
     return columns.isEmpty() ? null : first.withColumns(columns);
   }
@@ -189,7 +190,7 @@ public record SchemaUnion(
                 || hasStructConflict(column, other.schema, schema)
             ? new TableColumn(
                 column.name(),
-                "mixed",
+                DataType.MIXED,
                 "it is a struct in some shards, and not in others",
                 column.origin())
             : column);
@@ -236,13 +237,13 @@ public record SchemaUnion(
 
   /** The type is not "mixed", since listings show the values of such a column. */
   private static TableColumn markAmbiguous(TableColumn column, String reason) {
-    return new TableColumn(column.name(), "nested", reason, column.origin());
+    return new TableColumn(column.name(), DataType.NESTED, reason, column.origin());
   }
 
   private static boolean hasStructConflict(
       TableColumn column, TableSchema flat, TableSchema nested) {
     return column.origin() == Origin.SOME_FILES
-        && !column.type().equals("null")
+        && column.type().kind() != DataType.Kind.NULL
         && nested.isStruct(column.name())
         && !flat.hasStructFields(column.name());
   }

@@ -6,6 +6,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardReader;
@@ -72,7 +73,9 @@ class ReaderMemoryTest {
       List<TableColumn> columns =
           List.of(
               TableColumn.ofField(
-                  "id", isXz ? "text" : "int64", new StoredField(1, List.of(List.of("id")), null)));
+                  "id",
+                  isXz ? DataType.TEXT : DataType.INT64,
+                  new StoredField(1, List.of(List.of("id")), null)));
       TableSchema schema =
           isXz
               ? new TableSchema(columns, new CsvDialect(",", false, 0, ""))

@@ -3,7 +3,6 @@ package dev.keymine.api.join;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.expression.ValueDomain;
-import dev.keymine.storage.parquet.ValueType;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
@@ -35,9 +34,7 @@ public record TableReference(
     for (int otherIndex : JobSnapshots.findColumns(other, columns)) {
       TableColumn left = snapshots.own().schema().columns().get(ownIndexes.get(domains.size()));
       TableColumn right = other.schema().columns().get(otherIndex);
-      ValueDomain domain =
-          ValueDomain.findCommonDomain(
-              ValueType.parseName(left.type()), ValueType.parseName(right.type()));
+      ValueDomain domain = ValueDomain.findCommonDomain(left.type(), right.type());
       if (domain == null) {
         throw new KeymineException(
             ErrorCode.INVALID_ARGUMENT,

@@ -3,7 +3,7 @@ package dev.keymine.api.result;
 import dev.keymine.api.JobType;
 import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.parquet.StoredForm;
-import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.DataType;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -35,7 +35,7 @@ public final class ViolationFile {
 
   private final DataInputStream input;
   private final Header header;
-  private final List<ValueType> types;
+  private final List<DataType> types;
 
   /**
    * The counts and the columns.
@@ -43,7 +43,7 @@ public final class ViolationFile {
    * @param rowCount the rows of the file
    * @param unlistedRowCount the further rows that the limit has cut off
    * @param selectedRowCount the rows that the rule's condition selects; null before version 3
-   * @param types by column, the name of its {@link ValueType}
+   * @param types by column, the name of its {@link DataType}
    * @param omittedColumns the lists and maps, whose values cannot be read
    * @param structFields the columns of each struct whose name and a dot also start the name of a
    *     column outside it
@@ -135,14 +135,14 @@ public final class ViolationFile {
                 readTraits(columns.size(), magic == MAGIC),
                 readStrings(),
                 magic == MAGIC ? readStructFields() : Map.of());
-    types = header.types.stream().map(ValueType::parseName).toList();
+    types = header.types.stream().map(DataType::parseName).toList();
   }
 
   public Header getHeader() {
     return header;
   }
 
-  public List<ValueType> getTypes() {
+  public List<DataType> getTypes() {
     return types;
   }
 
@@ -158,7 +158,7 @@ public final class ViolationFile {
 
   /** Returns raw values as users read them; NULL is null. */
   public static List<@Nullable String> formatValues(
-      List<ValueType> types, List<byte @Nullable []> values) {
+      List<DataType> types, List<byte @Nullable []> values) {
     List<@Nullable String> texts = new ArrayList<>(values.size());
     for (byte[] value : values) {
       texts.add(value == null ? null : RawValues.formatValue(types.get(texts.size()), value));

@@ -3,7 +3,7 @@ package dev.keymine.client.format;
 import dev.keymine.api.result.ViolationFile;
 import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.parquet.StoredForm;
-import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.DataType;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -22,7 +22,7 @@ import org.apache.parquet.schema.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the values of one {@link ValueType} are written to Parquet.
+ * How the values of one {@link DataType} are written to Parquet.
  *
  * @param converter maps a raw value to one that {@link ParquetChunk} accepts
  */
@@ -34,9 +34,11 @@ record ParquetColumn(
   private static final int UUID_BYTES = 16;
   private static final int INT96_BYTES = 12;
 
-  static ParquetColumn ofType(ValueType type, ViolationFile.Traits traits) {
+  static ParquetColumn ofType(DataType type, ViolationFile.Traits traits) {
     int forms = traits.storedForms();
     return switch (type.kind()) {
+      case NESTED, MIXED ->
+          throw new IllegalArgumentException("Values of type " + type + " are not listed");
       case BOOLEAN -> ofNumber(PrimitiveTypeName.BOOLEAN, null, value -> value != 0);
       case INT64 -> ofIntegerWidth(traits.integerWidth(), forms);
       case DURATION -> ofLong(null);
@@ -48,15 +50,15 @@ record ParquetColumn(
       case DATE -> ofInteger(LogicalTypeAnnotation.dateType());
       case TIME, TIME_UTC -> {
         LogicalTypeAnnotation time =
-            LogicalTypeAnnotation.timeType(type.kind() == ValueType.Kind.TIME_UTC, getUnit(type));
+            LogicalTypeAnnotation.timeType(type.kind() == DataType.Kind.TIME_UTC, getUnit(type));
         yield type.scale() == MILLISECOND_SCALE ? ofInteger(time) : ofLong(time);
       }
       case TIMESTAMP, TIMESTAMP_UTC ->
           ofLong(
               LogicalTypeAnnotation.timestampType(
-                  type.kind() == ValueType.Kind.TIMESTAMP_UTC, getUnit(type)));
+                  type.kind() == DataType.Kind.TIMESTAMP_UTC, getUnit(type)));
       case WIDE_TIMESTAMP, WIDE_TIMESTAMP_UTC ->
-          ofWideTimestamp(type.kind() == ValueType.Kind.WIDE_TIMESTAMP_UTC, forms);
+          ofWideTimestamp(type.kind() == DataType.Kind.WIDE_TIMESTAMP_UTC, forms);
       // Readers of Parquet refuse a string that is not UTF-8.
       case NULL, TEXT ->
           new ParquetColumn(
@@ -73,7 +75,7 @@ record ParquetColumn(
       // The writer would label an interval with the logical type of a column of NULLs.
       case INTERVAL ->
           new ParquetColumn(
-              ofType(ValueType.parseName("text"), traits).type,
+              ofType(DataType.TEXT, traits).type,
               value -> Binary.fromString(RawValues.formatValue(type, value)));
     };
   }
@@ -122,7 +124,7 @@ record ParquetColumn(
         });
   }
 
-  private static ParquetColumn ofDecimal(ValueType type) {
+  private static ParquetColumn ofDecimal(DataType type) {
     LogicalTypeAnnotation decimal =
         LogicalTypeAnnotation.decimalType(type.scale(), type.precision());
     if (type.isFixedWidth()) {
@@ -161,7 +163,7 @@ record ParquetColumn(
     return Types.optional(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY).length(length).as(annotation);
   }
 
-  private static LogicalTypeAnnotation.TimeUnit getUnit(ValueType type) {
+  private static LogicalTypeAnnotation.TimeUnit getUnit(DataType type) {
     return switch (type.scale()) {
       case MILLISECOND_SCALE -> LogicalTypeAnnotation.TimeUnit.MILLIS;
       case MICROSECOND_SCALE -> LogicalTypeAnnotation.TimeUnit.MICROS;

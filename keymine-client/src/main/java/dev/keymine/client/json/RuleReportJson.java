@@ -6,7 +6,7 @@ import dev.keymine.api.result.JoinReport;
 import dev.keymine.api.result.RuleReport;
 import dev.keymine.api.result.ViolationFile;
 import dev.keymine.report.model.ItemKind;
-import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ public final class RuleReportJson {
         : encoded.set("struct_fields", header.structFields());
   }
 
-  public static JsonObject encodeRow(List<ValueType> types, ViolationFile.Row row) {
+  public static JsonObject encodeRow(List<DataType> types, ViolationFile.Row row) {
     return new JsonObject()
         .set("group", row.group())
         .set("shard", row.shard())

@@ -212,7 +212,7 @@ public final class SnapshotJson {
   private static JsonObject encodeColumn(TableColumn column) {
     return new JsonObject()
         .set("name", column.name())
-        .set("type", column.type())
+        .set("type", column.type().toString())
         .set("unsupported_reason", column.unsupportedReason());
   }
 

@@ -12,8 +12,8 @@ import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.engine.snapshot.CountSkippedRows;
 import dev.keymine.engine.snapshot.ReadRow;
 import dev.keymine.rpc.Request;
-import dev.keymine.storage.parquet.ValueType;
 import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardLocation;
@@ -102,10 +102,8 @@ final class RowReader {
     List<TableColumn> columns = session.snapshot.schema().columns();
     int[] columnIndexes =
         IntStream.range(0, columns.size()).filter(i -> !columns.get(i).hasNestedValues()).toArray();
-    List<ValueType> types =
-        Arrays.stream(columnIndexes)
-            .mapToObj(i -> ValueType.parseName(ReadRow.getTypeName(columns.get(i))))
-            .toList();
+    List<DataType> types =
+        Arrays.stream(columnIndexes).mapToObj(i -> ReadRow.getType(columns.get(i))).toList();
     ReadRow.Result result = readRows(shardIndex, columnIndexes, rowIndexes, Long.MAX_VALUE);
     List<byte[]> rows = result.rows();
     long[] rowNumbers = computeRowNumbers(shardIndex, result);

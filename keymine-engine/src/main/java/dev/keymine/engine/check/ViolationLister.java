@@ -305,7 +305,7 @@ final class ViolationLister {
         countListableRows(tally) - rowCount,
         selectedRowCount,
         columns.stream().map(TableColumn::name).toList(),
-        columns.stream().map(ReadRow::getTypeName).toList(),
+        columns.stream().map(column -> ReadRow.getType(column).toString()).toList(),
         traits,
         Arrays.stream(session.options.matchColumns(schema))
             .mapToObj(schema.columns()::get)

@@ -3,6 +3,7 @@ package dev.keymine.engine.snapshot;
 import dev.keymine.api.result.ViolationFile;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.Request;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
@@ -51,7 +52,7 @@ public record ReadRow(
    * Returns the type of the returned values. An unsupported column has no type that all shards
    * share.
    */
-  public static String getTypeName(TableColumn column) {
-    return column.markScanned().unsupportedReason() == null ? column.type() : "text";
+  public static DataType getType(TableColumn column) {
+    return column.markScanned().unsupportedReason() == null ? column.type() : DataType.TEXT;
   }
 }

@@ -6,8 +6,8 @@ import dev.keymine.storage.Storage;
 import dev.keymine.storage.parquet.ParquetSchemas;
 import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.parquet.StoredForm;
-import dev.keymine.storage.parquet.ValueType;
 import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
@@ -43,7 +43,7 @@ final class RowLookup {
   private final List<TableColumn> columns;
 
   /** By schema index; none for a column whose values in this file are nested. */
-  private final Map<Integer, ValueType> storedTypes = new HashMap<>();
+  private final Map<Integer, DataType> storedTypes = new HashMap<>();
 
   private final RowBudget rows;
   private final long[] fileRowIndexes;
@@ -63,7 +63,7 @@ final class RowLookup {
       columns.set(
           columnIndex, column.unsupportedReason() == null ? column : findStoredColumn(column));
       if (!columns.get(columnIndex).hasNestedValues()) {
-        storedTypes.put(columnIndex, ValueType.parseName(columns.get(columnIndex).type()));
+        storedTypes.put(columnIndex, columns.get(columnIndex).type());
       }
     }
     hasMalformedText = new boolean[columns.size()];
@@ -78,7 +78,7 @@ final class RowLookup {
             .map(column ->
                 new TableColumn(
                     column.name(),
-                    ValueType.markSignedZero(column.type()),
+                    column.type().withSignedZero(),
                     column.unsupportedReason(),
                     column.origin(),
                     column.field()))
@@ -120,7 +120,7 @@ final class RowLookup {
       // Its value is a part of the shard's checksum.
       return new TableColumn(name, unsupported.type(), null, unsupported.origin());
     }
-    TableColumn stored = new TableColumn(name, "text", null);
+    TableColumn stored = new TableColumn(name, DataType.TEXT, null);
     if (request.schema().format() == TableSchema.Format.PARQUET) {
       stored =
           ParquetSchemas.readSchema(storage.openFile(request.file())).columns().stream()
@@ -180,7 +180,7 @@ final class RowLookup {
   /** Appends one column's value to each requested row of one batch. */
   private final class ColumnCopier implements RowBatch.BlockConsumer {
     private final int columnIndex;
-    private final ValueType storedType;
+    private final DataType storedType;
     private final boolean hasReturnedType;
     private final List<List<byte @Nullable []>> batchRows;
     private final int firstRequestIndex;
@@ -204,7 +204,7 @@ final class RowLookup {
           columns
               .get(columnIndex)
               .type()
-              .equals(ReadRow.getTypeName(request.schema().columns().get(columnIndex)));
+              .equals(ReadRow.getType(request.schema().columns().get(columnIndex)));
       batchRows = values;
       this.firstRequestIndex = firstRequestIndex;
       requestIndex = firstRequestIndex;
@@ -250,11 +250,11 @@ final class RowLookup {
     }
 
     private byte[] convertValue(byte[] value) {
-      if (storedType.kind() == ValueType.Kind.TEXT && !RawValues.isUtf8(value)) {
+      if (storedType.kind() == DataType.Kind.TEXT && !RawValues.isUtf8(value)) {
         hasMalformedText[columnIndex] = true;
       }
-      if (storedType.kind() == ValueType.Kind.WIDE_TIMESTAMP
-          || storedType.kind() == ValueType.Kind.WIDE_TIMESTAMP_UTC) {
+      if (storedType.kind() == DataType.Kind.WIDE_TIMESTAMP
+          || storedType.kind() == DataType.Kind.WIDE_TIMESTAMP_UTC) {
         int forms = StoredForm.classifyTimestamp(value);
         if ((forms & ~valueForms.get(columnIndex)) != 0) {
           valueForms.accumulateAndGet(columnIndex, forms, (left, right) -> left | right);

@@ -9,7 +9,6 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Snapshot;
-import dev.keymine.storage.spi.TableColumn;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,7 +59,7 @@ class SchemaInferenceTest {
               SnapshotDefinition.ofPatterns("a", List.of("*.parquet"), InputOptions.DEFAULT));
       assertThat(snapshot.countRows()).isEqualTo(workerIds.size());
       assertThat(snapshot.schema().columns())
-          .extracting(TableColumn::type)
+          .extracting(column -> column.type().toString())
           .containsExactly("text", expectedType);
     }
   }

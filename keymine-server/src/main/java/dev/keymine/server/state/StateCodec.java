@@ -1,6 +1,8 @@
 package dev.keymine.server.state;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -12,6 +14,7 @@ import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.keymine.api.PartialReason;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.spi.DataType;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -38,6 +41,7 @@ public final class StateCodec {
           .visibility(PropertyAccessor.FIELD, Visibility.ANY)
           .visibility(PropertyAccessor.CREATOR, Visibility.ANY)
           .addMixIn(PartialReason.class, LowerCaseNames.class)
+          .addMixIn(DataType.class, TypeNames.class)
           .registerSubtypes(Command.class.getPermittedSubclasses())
           .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
@@ -45,6 +49,19 @@ public final class StateCodec {
 
   @EnumNaming(EnumNamingStrategies.SnakeCaseStrategy.class)
   private interface LowerCaseNames {}
+
+  /** Stores a type as its name. */
+  private abstract static class TypeNames {
+    @JsonCreator
+    @SuppressWarnings("unused") // Jackson reads only the signature.
+    static DataType parseName(String name) {
+      return DataType.parseName(name);
+    }
+
+    @JsonValue
+    @Override
+    public abstract String toString();
+  }
 
   private StateCodec() {}
 

@@ -6,6 +6,7 @@ import dev.keymine.storage.csv.CsvSample.Row;
 import dev.keymine.storage.csv.stream.TextInput;
 import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.TableColumn;
@@ -72,7 +73,7 @@ public final class CsvSchemaInference {
             header
                 ? LineEnds.trimHeader(first.fields(), carriageReturnIsText)
                 : Collections.nCopies(first.fields().size(), ""))) {
-      columns.add(new TableColumn(name, "text", null));
+      columns.add(new TableColumn(name, DataType.TEXT, null));
     }
     return new TableSchema(
         columns,

@@ -1,5 +1,7 @@
 package dev.keymine.storage.delta;
 
+import dev.keymine.storage.spi.DataType;
+import dev.keymine.storage.spi.DataType.Kind;
 import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
@@ -8,7 +10,6 @@ import io.delta.kernel.internal.util.ColumnMapping;
 import io.delta.kernel.types.BinaryType;
 import io.delta.kernel.types.BooleanType;
 import io.delta.kernel.types.ByteType;
-import io.delta.kernel.types.DataType;
 import io.delta.kernel.types.DateType;
 import io.delta.kernel.types.DecimalType;
 import io.delta.kernel.types.DoubleType;
@@ -67,10 +68,10 @@ final class DeltaColumns {
       StoredField stored =
           new StoredField(
               id, List.of(path), null, isChar(field), getIntegerWidth(field.getDataType()));
-      String type =
+      DataType type =
           field.getMetadata().contains(LogActions.VOID_KEY)
-              ? "null"
-              : findTypeName(field.getDataType());
+              ? DataType.of(Kind.NULL)
+              : findType(field.getDataType());
       columns.add(
           type == null
               ? TableColumn.ofUnsupportedField(
@@ -86,7 +87,7 @@ final class DeltaColumns {
         && type.startsWith("char(");
   }
 
-  private static int getIntegerWidth(DataType type) {
+  private static int getIntegerWidth(io.delta.kernel.types.DataType type) {
     return switch (type) {
       case ByteType _ -> Byte.SIZE;
       case ShortType _ -> Short.SIZE;
@@ -96,19 +97,19 @@ final class DeltaColumns {
     };
   }
 
-  private static @Nullable String findTypeName(DataType type) {
+  private static @Nullable DataType findType(io.delta.kernel.types.DataType type) {
     return switch (type) {
-      case BooleanType _ -> "boolean";
-      case ByteType _, ShortType _, IntegerType _, LongType _ -> "int64";
-      case FloatType _ -> "float";
-      case DoubleType _ -> "double";
+      case BooleanType _ -> DataType.of(Kind.BOOLEAN);
+      case ByteType _, ShortType _, IntegerType _, LongType _ -> DataType.INT64;
+      case FloatType _ -> DataType.of(Kind.FLOAT);
+      case DoubleType _ -> DataType.DOUBLE;
       case DecimalType decimal ->
-          "decimal(" + decimal.getPrecision() + "," + decimal.getScale() + ")";
-      case StringType _ -> "text";
-      case BinaryType _ -> "binary";
-      case DateType _ -> "date";
-      case TimestampType _ -> "timestamp_utc(6)";
-      case TimestampNTZType _ -> "timestamp(6)";
+          new DataType(Kind.DECIMAL, decimal.getPrecision(), decimal.getScale());
+      case StringType _ -> DataType.TEXT;
+      case BinaryType _ -> DataType.of(Kind.BINARY);
+      case DateType _ -> DataType.of(Kind.DATE);
+      case TimestampType _ -> new DataType(Kind.TIMESTAMP_UTC, 0, 6);
+      case TimestampNTZType _ -> new DataType(Kind.TIMESTAMP, 0, 6);
       default -> null;
     };
   }

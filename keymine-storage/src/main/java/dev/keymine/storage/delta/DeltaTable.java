@@ -155,7 +155,7 @@ public final class DeltaTable implements TableSource {
         List<ShardFile.Constant> constants = new ArrayList<>();
         for (TableColumn column : partitionColumns) {
           String text = partitionValues.findText(recordedValues, column);
-          values.put(column.name(), new PartitionFilter.Value(column.type(), text));
+          values.put(column.name(), new PartitionFilter.Value(column.type().toString(), text));
           constants.add(
               new ShardFile.Constant(Objects.requireNonNull(column.field()).formatKey(), text));
         }

@@ -35,9 +35,9 @@ final class PartitionValues {
     for (Map.Entry<String, String> entry : recordedValues.entrySet()) {
       String text = entry.getValue();
       if (entry.getKey().equalsIgnoreCase(physicalName) && text != null && !text.isEmpty()) {
-        return switch (column.type()) {
-          case "binary" -> HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8));
-          case "timestamp_utc(6)" -> resolveTimestamp(column.name(), text);
+        return switch (column.type().kind()) {
+          case BINARY -> HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8));
+          case TIMESTAMP_UTC -> resolveTimestamp(column.name(), text);
           default ->
               column.field().padded() ? TRAILING_SPACES.matcher(text).replaceFirst("") : text;
         };

@@ -3,8 +3,8 @@ package dev.keymine.storage.expression;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.parquet.RawValues;
-import dev.keymine.storage.parquet.ValueType;
 import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
@@ -109,7 +109,7 @@ public final class RowCondition {
 
   /** Returns the function that gives the sign of a raw value minus the literal. */
   private ToIntFunction<byte[]> createComparator(TableColumn column, Condition.LiteralTest test) {
-    ValueType type = ValueType.parseName(column.type());
+    DataType type = column.type();
     String literal = test.literal();
     return switch (type.kind()) {
       case NULL, TEXT -> createTextComparator(test, ValueOrder.isUntyped(schema, column));
@@ -132,7 +132,7 @@ public final class RowCondition {
       }
       case FLOAT, DOUBLE -> {
         double bound =
-            type.kind() == ValueType.Kind.FLOAT
+            type.kind() == DataType.Kind.FLOAT
                 ? Float.parseFloat(literal)
                 : Double.parseDouble(literal);
         yield value -> Double.compare(ValueOrder.convertToDouble(type, value), bound + 0.0);

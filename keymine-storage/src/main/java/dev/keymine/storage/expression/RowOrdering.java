@@ -2,7 +2,7 @@ package dev.keymine.storage.expression;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.io.ByteArrayOutputStream;
@@ -50,7 +50,7 @@ public final class RowOrdering {
 
   private record VersionField(String columnName, String label, int fieldIndex) {}
 
-  private record Term(int columnIndex, ValueType type, boolean descending, boolean nullsFirst) {}
+  private record Term(int columnIndex, DataType type, boolean descending, boolean nullsFirst) {}
 
   /**
    * Throws {@code INVALID_ARGUMENT} if {@code text} is malformed or does not fit {@code schema}.
@@ -106,13 +106,15 @@ public final class RowOrdering {
     }
     TableColumn column = schema.columns().get(columnIndex);
     String reason =
-        column.type().equals("interval") ? "it is an interval" : column.unsupportedReason();
+        column.type().kind() == DataType.Kind.INTERVAL
+            ? "it is an interval"
+            : column.unsupportedReason();
     if (reason != null) {
       throw createError("cannot order by '%s': %s".formatted(name, reason));
     }
     return new Term(
         columnIndex,
-        ValueType.parseName(column.type()),
+        column.type(),
         "desc".equalsIgnoreCase(matcher.group("direction")),
         "first".equalsIgnoreCase(matcher.group("nulls")));
   }

@@ -1,7 +1,7 @@
 package dev.keymine.storage.expression;
 
 import dev.keymine.storage.parquet.RawValues;
-import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.DataType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
@@ -37,7 +37,7 @@ public enum ValueDomain {
   private static final Pattern TIME_OF_DAY =
       Pattern.compile("([01]\\d|2[0-3]):[0-5]\\d(:[0-5]\\d(\\.\\d{1,9})?)?Z?");
 
-  public static ValueDomain ofType(ValueType type) {
+  public static ValueDomain ofType(DataType type) {
     return switch (type.kind()) {
       case NULL, TEXT, BINARY -> TEXT;
       case INT64, UINT64, DECIMAL, FLOAT, DOUBLE -> NUMBER;
@@ -47,24 +47,26 @@ public enum ValueDomain {
       case UUID -> UUID;
       case DURATION -> DURATION;
       case INTERVAL -> INTERVAL;
+      case NESTED, MIXED ->
+          throw new IllegalArgumentException("Values of type " + type + " are not read");
     };
   }
 
   /** Returns the domain in which two types are compared, or null if they are not comparable. */
-  public static @Nullable ValueDomain findCommonDomain(ValueType first, ValueType second) {
+  public static @Nullable ValueDomain findCommonDomain(DataType first, DataType second) {
     if (ofType(first) == ofType(second)) {
-      boolean hasDate = first.kind() == ValueType.Kind.DATE || second.kind() == ValueType.Kind.DATE;
+      boolean hasDate = first.kind() == DataType.Kind.DATE || second.kind() == DataType.Kind.DATE;
       return hasDate || isUtc(first) == isUtc(second) ? ofType(first) : null;
     }
-    ValueType text = ofType(first) == TEXT ? first : second;
+    DataType text = ofType(first) == TEXT ? first : second;
     ValueDomain domain = ofType(ofType(first) == TEXT ? second : first);
     boolean parsesText = domain != DURATION && domain != INTERVAL;
-    return text.kind() == ValueType.Kind.NULL || (ofType(text) == TEXT && parsesText)
+    return text.kind() == DataType.Kind.NULL || (ofType(text) == TEXT && parsesText)
         ? domain
         : null;
   }
 
-  private static boolean isUtc(ValueType type) {
+  private static boolean isUtc(DataType type) {
     return switch (type.kind()) {
       case TIME_UTC, TIMESTAMP_UTC, WIDE_TIMESTAMP_UTC -> true;
       default -> false;
@@ -140,7 +142,7 @@ public enum ValueDomain {
    * point stands for its exact value if that is an integer below 2^64, and otherwise for the
    * shortest decimal that identifies it.
    */
-  public static String convertRawValue(ValueType type, byte[] value) {
+  public static String convertRawValue(DataType type, byte[] value) {
     return switch (type.kind()) {
       case UUID, INTERVAL -> RawValues.formatValue(type, value);
       case FLOAT, DOUBLE -> {

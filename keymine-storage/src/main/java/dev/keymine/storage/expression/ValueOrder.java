@@ -1,6 +1,6 @@
 package dev.keymine.storage.expression;
 
-import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.math.BigDecimal;
@@ -41,15 +41,15 @@ final class ValueOrder {
         : addNanos(range.start().toEpochSecond(), range.start().getNano());
   }
 
-  static double convertToDouble(ValueType type, byte[] value) {
+  static double convertToDouble(DataType type, byte[] value) {
     long bits = ByteBuffer.wrap(value).getLong();
-    return type.kind() == ValueType.Kind.FLOAT
+    return type.kind() == DataType.Kind.FLOAT
         ? Float.intBitsToFloat((int) bits)
         : Double.longBitsToDouble(bits);
   }
 
   /** Converts a boolean or an exact number, or a date, a time or a duration to seconds. */
-  static BigDecimal convertToNumber(ValueType type, byte[] value) {
+  static BigDecimal convertToNumber(DataType type, byte[] value) {
     ByteBuffer buffer = ByteBuffer.wrap(value);
     return switch (type.kind()) {
       case UINT64 -> new BigDecimal(new BigInteger(1, value));

@@ -1,5 +1,7 @@
 package dev.keymine.storage.iceberg;
 
+import dev.keymine.storage.spi.DataType;
+import dev.keymine.storage.spi.DataType.Kind;
 import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
@@ -78,7 +80,7 @@ final class IcebergColumns {
       }
       paths.add(path);
       String name = String.join(".", path);
-      String type = findTypeName(field.type());
+      DataType type = findType(field.type());
       String defaultText = type == null ? null : formatValue(field.type(), field.initialDefault());
       StoredField stored =
           new StoredField(
@@ -111,24 +113,28 @@ final class IcebergColumns {
                 "an equality delete has the unsupported field id " + fieldId));
   }
 
-  static @Nullable String findTypeName(Type type) {
+  static @Nullable DataType findType(Type type) {
     return switch (type) {
-      case Types.BooleanType _ -> "boolean";
-      case Types.IntegerType _, Types.LongType _ -> "int64";
-      case Types.FloatType _ -> "float";
-      case Types.DoubleType _ -> "double";
+      case Types.BooleanType _ -> DataType.of(Kind.BOOLEAN);
+      case Types.IntegerType _, Types.LongType _ -> DataType.INT64;
+      case Types.FloatType _ -> DataType.of(Kind.FLOAT);
+      case Types.DoubleType _ -> DataType.DOUBLE;
       case Types.DecimalType decimal ->
-          "decimal(" + decimal.precision() + "," + decimal.scale() + ")";
-      case Types.StringType _ -> "text";
-      case Types.BinaryType _, Types.FixedType _ -> "binary";
-      case Types.UUIDType _ -> "uuid";
-      case Types.DateType _ -> "date";
-      case Types.TimeType _ -> "time(6)";
+          new DataType(Kind.DECIMAL, decimal.precision(), decimal.scale());
+      case Types.StringType _ -> DataType.TEXT;
+      case Types.BinaryType _, Types.FixedType _ -> DataType.of(Kind.BINARY);
+      case Types.UUIDType _ -> DataType.of(Kind.UUID);
+      case Types.DateType _ -> DataType.of(Kind.DATE);
+      case Types.TimeType _ -> new DataType(Kind.TIME, 0, 6);
       case Types.TimestampType timestamp ->
-          timestamp.shouldAdjustToUTC() ? "timestamp_utc(6)" : "timestamp(6)";
+          timestamp.shouldAdjustToUTC()
+              ? new DataType(Kind.TIMESTAMP_UTC, 0, 6)
+              : new DataType(Kind.TIMESTAMP, 0, 6);
       case Types.TimestampNanoType timestamp ->
-          timestamp.shouldAdjustToUTC() ? "timestamp_utc(9)" : "timestamp(9)";
-      case Types.UnknownType _ -> "null";
+          timestamp.shouldAdjustToUTC()
+              ? new DataType(Kind.TIMESTAMP_UTC, 0, 9)
+              : new DataType(Kind.TIMESTAMP, 0, 9);
+      case Types.UnknownType _ -> DataType.of(Kind.NULL);
       default -> null;
     };
   }

@@ -135,7 +135,7 @@ final class ScanTranslator {
       PartitionField field = fields.get(i);
       Object value = task.partition().get(i, Object.class);
       Type type = task.spec().partitionType().fields().get(i).type();
-      String typeName = Objects.requireNonNullElse(IcebergColumns.findTypeName(type), "text");
+      String typeName = Objects.toString(IcebergColumns.findType(type), "text");
       if (field.transform().isIdentity()) {
         if (name.equals(schema.findColumnName(field.sourceId()))) {
           return new PartitionFilter.Value(typeName, IcebergColumns.formatValue(type, value));

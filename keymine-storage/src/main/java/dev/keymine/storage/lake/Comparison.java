@@ -6,6 +6,7 @@ import dev.keymine.storage.expression.NumericDates;
 import dev.keymine.storage.expression.TimeRange;
 import dev.keymine.storage.lake.PartitionFilter.Value;
 import dev.keymine.storage.parquet.ColumnConstant;
+import dev.keymine.storage.spi.DataType;
 import java.time.DateTimeException;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -49,7 +50,7 @@ record Comparison(String columnName, IntPredicate operator, String literal, Stri
     if (conflictTest != null && conflictTest.test(text)) {
       throw createError(text, NumericDates.CONFLICT_MESSAGE);
     }
-    return operator.test(ColumnConstant.compareTexts(type, text, literal));
+    return operator.test(ColumnConstant.compareTexts(DataType.parseName(type), text, literal));
   }
 
   /** Spark and DuckDB infer numbers and dates from directory names. */

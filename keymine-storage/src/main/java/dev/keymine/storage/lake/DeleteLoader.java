@@ -8,6 +8,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.storage.parquet.ParquetShardReader;
 import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.InputErrors;
@@ -42,10 +43,12 @@ final class DeleteLoader {
       List.of(
           TableColumn.ofField(
               "file_path",
-              "text",
+              DataType.TEXT,
               new StoredField(2_147_483_546, List.of(List.of("file_path")), null)),
           TableColumn.ofField(
-              "pos", "int64", new StoredField(2_147_483_545, List.of(List.of("pos")), null)));
+              "pos",
+              DataType.INT64,
+              new StoredField(2_147_483_545, List.of(List.of("pos")), null)));
 
   private static final int VECTOR_MAGIC = 1_681_511_377;
 

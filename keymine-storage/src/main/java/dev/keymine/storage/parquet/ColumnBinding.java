@@ -75,10 +75,7 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
     }
     return new ColumnBinding(
         new ColumnConverter(
-            field.leaf(),
-            ValueType.parseName(column.type()),
-            ValueType.hasSignedZero(column.type()),
-            column.field() != null && column.field().padded()),
+            field.leaf(), column.type(), column.field() != null && column.field().padded()),
         null);
   }
 }

@@ -1,6 +1,7 @@
 package dev.keymine.storage.parquet;
 
 import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.DataType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -23,13 +24,13 @@ import org.jspecify.annotations.Nullable;
  * A value that all rows of a file have in one column, in the representation of the column's type.
  */
 public final class ColumnConstant {
-  private final ValueType type;
+  private final DataType type;
 
   // Both are null for NULL.
   private final @Nullable Long number;
   private final byte @Nullable [] bytes;
 
-  private ColumnConstant(ValueType type, @Nullable Long number, byte @Nullable [] bytes) {
+  private ColumnConstant(DataType type, @Nullable Long number, byte @Nullable [] bytes) {
     this.type = type;
     this.number = number;
     this.bytes = bytes;
@@ -37,15 +38,14 @@ public final class ColumnConstant {
 
   /** Returns a constant of a text or binary column; null is NULL. */
   public static ColumnConstant ofBytes(byte @Nullable [] value) {
-    return new ColumnConstant(ValueType.parseName("text"), null, value);
+    return new ColumnConstant(DataType.TEXT, null, value);
   }
 
   /**
-   * Parses a value of the type named {@code typeName}; null is NULL. Binary values are hexadecimal,
-   * and dates and times are ISO 8601, with a space or a {@code T}.
+   * Parses a value of {@code type}; null is NULL. Binary values are hexadecimal, and dates and
+   * times are ISO 8601, with a space or a {@code T}.
    */
-  public static ColumnConstant parseText(String typeName, @Nullable String text) {
-    ValueType type = ValueType.parseName(typeName);
+  public static ColumnConstant parseText(DataType type, @Nullable String text) {
     if (text == null) {
       return new ColumnConstant(type, null, null);
     }
@@ -55,8 +55,7 @@ public final class ColumnConstant {
   }
 
   /** Compares two texts that {@link #parseText} accepts, by value. */
-  public static int compareTexts(String typeName, String left, String right) {
-    ValueType type = ValueType.parseName(typeName);
+  public static int compareTexts(DataType type, String left, String right) {
     return switch (type.kind()) {
       case INT64, DECIMAL -> new BigDecimal(left).compareTo(new BigDecimal(right));
       case FLOAT ->
@@ -74,7 +73,7 @@ public final class ColumnConstant {
     };
   }
 
-  private static long parseLong(ValueType type, String text) {
+  private static long parseLong(DataType type, String text) {
     return switch (type.kind()) {
       case BOOLEAN ->
           switch (text.toLowerCase(Locale.ROOT)) {
@@ -104,8 +103,8 @@ public final class ColumnConstant {
     };
   }
 
-  private static long scaleSeconds(ValueType type, long seconds, long nanos) {
-    return BigDecimal.valueOf(nanos, ValueType.NANOSECOND_SCALE)
+  private static long scaleSeconds(DataType type, long seconds, long nanos) {
+    return BigDecimal.valueOf(nanos, DataType.NANOSECOND_SCALE)
         .add(BigDecimal.valueOf(seconds))
         .movePointRight(type.scale())
         .longValueExact();
@@ -120,14 +119,14 @@ public final class ColumnConstant {
             Objects.requireNonNullElse(fields.query(TemporalQueries.offset()), ZoneOffset.UTC));
   }
 
-  private static BigInteger parseUnscaled(ValueType type, String text) {
+  private static BigInteger parseUnscaled(DataType type, String text) {
     BigDecimal value = new BigDecimal(text);
     // An exponent could otherwise ask for a number of any size.
-    Objects.checkIndex(Math.abs(value.scale()), ValueType.MAX_PRECISION);
+    Objects.checkIndex(Math.abs(value.scale()), DataType.MAX_PRECISION);
     return value.movePointRight(type.scale()).toBigIntegerExact();
   }
 
-  private static byte[] parseBytes(ValueType type, String text) {
+  private static byte[] parseBytes(DataType type, String text) {
     return switch (type.kind()) {
       case DECIMAL -> parseUnscaled(type, text).toByteArray();
       case BINARY, UUID -> HexFormat.of().parseHex(text.replace("-", ""));

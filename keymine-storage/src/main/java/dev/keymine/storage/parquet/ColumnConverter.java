@@ -3,9 +3,10 @@ package dev.keymine.storage.parquet;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
-import dev.keymine.storage.parquet.ValueType.Kind;
 import dev.keymine.storage.parquet.codec.PlainDecoder;
 import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.DataType;
+import dev.keymine.storage.spi.DataType.Kind;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -23,8 +24,8 @@ final class ColumnConverter {
   private static final int WIDE_TIMESTAMP_BYTES = Long.BYTES + Integer.BYTES;
 
   private final ColumnSchema column;
-  private final ValueType source;
-  private final ValueType target;
+  private final DataType source;
+  private final DataType target;
   private final BigInteger scaleFactor;
   private final long unitsPerSecond;
   private final long intMask;
@@ -35,19 +36,17 @@ final class ColumnConverter {
   /** Added to each floating-point value: 0.0 makes -0.0 positive, and -0.0 changes nothing. */
   private final float zero;
 
-  ColumnConverter(
-      ParquetFooter.Leaf leaf, ValueType target, boolean keepsSignedZero, boolean padded) {
+  ColumnConverter(ParquetFooter.Leaf leaf, DataType target, boolean padded) {
     this.padded = padded;
-    zero = keepsSignedZero ? -0.0f : 0.0f;
+    zero = target.keepsSignedZero() ? -0.0f : 0.0f;
     column = leaf.column();
-    this.target = target;
+    this.target = new DataType(target.kind(), target.precision(), target.scale());
     calendar = leaf.calendar();
     // A snapshot of release 0.1.0 records a duration as an integer.
-    source = target.kind() == Kind.DURATION ? leaf.type() : ValueType.ofColumn(column);
-    if (!target.canRead(source)) {
+    source = target.kind() == Kind.DURATION ? leaf.type() : ParquetTypes.getType(column);
+    if (!ParquetTypes.canRead(this.target, source)) {
       throw new IllegalArgumentException(
-          "column '%s' is %s, expected %s"
-              .formatted(column.name(), source.formatName(), target.formatName()));
+          "column '%s' is %s, expected %s".formatted(column.name(), source, target));
     }
     boolean widensDate = source.kind() == Kind.DATE && target.kind() != Kind.DATE;
     scaleFactor =
@@ -56,7 +55,7 @@ final class ColumnConverter {
             .multiply(BigInteger.valueOf(widensDate ? SECONDS_PER_DAY : 1));
     unitsPerSecond =
         column.logicalType() instanceof LogicalType.TimestampType type
-            ? Math.powExact(10L, ValueType.getScale(type.unit()))
+            ? Math.powExact(10L, ParquetTypes.getScale(type.unit()))
             : 1;
     intMask =
         column.logicalType() instanceof LogicalType.IntType type && !type.isSigned()
@@ -68,7 +67,7 @@ final class ColumnConverter {
     return column;
   }
 
-  ValueType getTarget() {
+  DataType getTarget() {
     return target;
   }
 
@@ -220,7 +219,7 @@ final class ColumnConverter {
     }
     int first = skipSignBytes(bytes, start, end);
     if (end - first > Long.BYTES) {
-      throw new IllegalArgumentException("a value exceeds the precision of " + source.formatName());
+      throw new IllegalArgumentException("a value exceeds the precision of " + source);
     }
     long value = bytes[first];
     for (int i = first + 1; i < end; i++) {

@@ -2,6 +2,7 @@ package dev.keymine.storage.parquet;
 
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
@@ -18,15 +19,13 @@ import java.util.stream.Collectors;
  * column, whereas an error in the first rows refuses the whole snapshot.
  */
 public final class InexactIntegers {
-  private static final String DOUBLE_TYPE = "double";
-
   private InexactIntegers() {}
 
   /** Returns the columns that are integers in {@code source}, and double in {@code merged}. */
   public static List<String> listConvertedNames(TableSchema source, TableSchema merged) {
     Set<String> doubleNames =
         merged.columns().stream()
-            .filter(column -> column.type().equals(DOUBLE_TYPE))
+            .filter(column -> column.type().equals(DataType.DOUBLE))
             .map(TableColumn::name)
             .collect(Collectors.toSet());
     return source.columns().stream()
@@ -48,7 +47,7 @@ public final class InexactIntegers {
                 && hasInexactInteger(file, shard, schema, column)
             ? new TableColumn(
                 column.name(),
-                "mixed",
+                DataType.MIXED,
                 "it is floating point in another shard, and has an integer in %s that no double equals"
                     .formatted(shard.getPath()))
             : column);
@@ -56,9 +55,10 @@ public final class InexactIntegers {
   }
 
   private static boolean isInteger(TableColumn column) {
-    return column.type().equals("int64")
-        || column.type().equals("uint64")
-        || (column.type().startsWith("decimal(") && column.type().endsWith(",0)"));
+    return switch (column.type().kind()) {
+      case INT64, UINT64, DECIMAL -> column.type().scale() == 0;
+      default -> false;
+    };
   }
 
   private static boolean hasInexactInteger(
@@ -66,7 +66,7 @@ public final class InexactIntegers {
     int columnIndex = schema.columns().indexOf(column);
     List<TableColumn> columns = new ArrayList<>(schema.columns());
     columns.replaceAll(TableColumn::markUnscanned);
-    columns.set(columnIndex, new TableColumn(column.name(), DOUBLE_TYPE, null));
+    columns.set(columnIndex, new TableColumn(column.name(), DataType.DOUBLE, null));
     try (ShardReader reader = new ParquetShardReader(file, shard, columns, SplitSizing.DEFAULT)) {
       for (ShardReader.Split split; (split = reader.readSplit()) != null; ) {
         split.parse(batch -> {

@@ -2,6 +2,7 @@ package dev.keymine.storage.parquet;
 
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
+import dev.keymine.storage.spi.DataType;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -30,7 +31,7 @@ record LegacyCalendar(String zoneId) {
 
   /** Returns null unless a file's key-value {@code metadata} says that {@code column} uses it. */
   static @Nullable LegacyCalendar findCalendar(
-      Map<String, String> metadata, ColumnSchema column, ValueType type) {
+      Map<String, String> metadata, ColumnSchema column, DataType type) {
     String version = metadata.get(KEY_PREFIX + "version");
     boolean int96 = column.type() == PhysicalType.INT96;
     boolean legacy =

@@ -2,6 +2,7 @@ package dev.keymine.storage.parquet;
 
 import dev.keymine.storage.parquet.PageCursor.PageSlice;
 import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.RowBatch;
 import java.util.Arrays;
 import java.util.List;
@@ -109,7 +110,7 @@ final class ParquetBatch implements RowBatch {
     if (binding.constant() != null) {
       return binding.constant().formatValue();
     }
-    ValueType type = getConverter(columnIndex).getTarget();
+    DataType type = getConverter(columnIndex).getTarget();
     return switch (getColumn(columnIndex)) {
       case ColumnValues.Longs longs ->
           longs.nulls() != null && longs.nulls()[rowIndex]

@@ -7,6 +7,7 @@ import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;
 import java.io.IOException;
@@ -42,7 +43,7 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
    *
    * @param calendar null for the proleptic Gregorian calendar
    */
-  record Leaf(ColumnSchema column, ValueType type, @Nullable LegacyCalendar calendar) {}
+  record Leaf(ColumnSchema column, DataType type, @Nullable LegacyCalendar calendar) {}
 
   static ParquetFooter readFooter(VerifiedFile file) throws IOException {
     FileMetaData metadata = ParquetMetadataReader.readMetadata(file);
@@ -116,12 +117,12 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
     }
 
     private Leaf createLeaf(ColumnSchema column, List<String> path) {
-      ValueType type = ValueType.ofColumn(column);
+      DataType type = ParquetTypes.getType(column);
       Integer scale = durationScales.get(path);
       return new Leaf(
           column,
-          scale != null && type.kind() == ValueType.Kind.INT64
-              ? new ValueType(ValueType.Kind.DURATION, 0, scale)
+          scale != null && type.kind() == DataType.Kind.INT64
+              ? new DataType(DataType.Kind.DURATION, 0, scale)
               : type,
           LegacyCalendar.findCalendar(keyValues, column, type));
     }

@@ -4,6 +4,7 @@ import dev.hardwood.internal.reader.ParquetMetadataReader;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.schema.ColumnSchema;
 import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;
@@ -119,8 +120,8 @@ public final class ParquetSchemas {
       ParquetFooter.Leaf leaf = fields.get(columns.size()).leaf();
       columns.add(
           leaf == null
-              ? new TableColumn(name, "nested", "it is a list, map or variant")
-              : new TableColumn(name, leaf.type().formatName(), null));
+              ? new TableColumn(name, DataType.NESTED, "it is a list, map or variant")
+              : new TableColumn(name, leaf.type(), null));
     }
     return columns;
   }
@@ -133,12 +134,12 @@ public final class ParquetSchemas {
       TableColumn column = first.unsupportedReason() != null ? first : second;
       return new TableColumn(column.name(), column.type(), column.unsupportedReason(), origin);
     }
-    ValueType type = ValueType.parseName(first.type()).merge(ValueType.parseName(second.type()));
+    DataType type = first.type().merge(second.type());
     return type != null
-        ? new TableColumn(first.name(), type.formatName(), null, origin)
+        ? new TableColumn(first.name(), type, null, origin)
         : new TableColumn(
             first.name(),
-            "mixed",
+            DataType.MIXED,
             "it is %s in %s and %s in another shard, and these types cannot be compared exactly"
                 .formatted(second.type(), source, first.type()),
             origin);

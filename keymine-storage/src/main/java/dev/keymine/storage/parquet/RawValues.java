@@ -1,6 +1,7 @@
 package dev.keymine.storage.parquet;
 
 import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.DataType;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
@@ -34,7 +35,7 @@ public final class RawValues {
   /**
    * Returns a raw value as users read it. In text, a byte that is not UTF-8 becomes {@code \xFC}.
    */
-  public static String formatValue(ValueType type, byte[] value) {
+  public static String formatValue(DataType type, byte[] value) {
     if (type.isFixedWidth()) {
       return ValueFormatter.formatLong(type, ByteBuffer.wrap(value).getLong());
     }

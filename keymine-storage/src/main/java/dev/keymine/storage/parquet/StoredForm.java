@@ -1,9 +1,10 @@
 package dev.keymine.storage.parquet;
 
+import dev.keymine.storage.spi.DataType;
 import java.nio.ByteBuffer;
 
 /**
- * What a {@link ValueType} does not say of how files store a column. A listing stores sets of these
+ * What a {@link DataType} does not say of how files store a column. A listing stores sets of these
  * as the bits of an integer.
  */
 public enum StoredForm {

@@ -1,6 +1,7 @@
 package dev.keymine.storage.parquet;
 
-import dev.keymine.storage.parquet.ValueType.Kind;
+import dev.keymine.storage.spi.DataType;
+import dev.keymine.storage.spi.DataType.Kind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -18,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 final class ValueFormatter {
   private ValueFormatter() {}
 
-  static String formatLong(ValueType type, long value) {
+  static String formatLong(DataType type, long value) {
     return switch (type.kind()) {
       case BOOLEAN -> Boolean.toString(value != 0);
       case UINT64 -> Long.toUnsignedString(value);
@@ -29,7 +30,7 @@ final class ValueFormatter {
       case DATE -> LocalDate.ofEpochDay(value).toString();
       case TIME, TIME_UTC, TIMESTAMP, TIMESTAMP_UTC -> {
         long unitsPerSecond = Math.powExact(10L, type.scale());
-        long nanosPerUnit = Math.powExact(10L, ValueType.NANOSECOND_SCALE - type.scale());
+        long nanosPerUnit = Math.powExact(10L, DataType.NANOSECOND_SCALE - type.scale());
         yield formatInstant(
             type.kind(),
             Math.floorDiv(value, unitsPerSecond),
@@ -39,7 +40,7 @@ final class ValueFormatter {
     };
   }
 
-  static String formatBytes(ValueType type, byte[] value) {
+  static String formatBytes(DataType type, byte[] value) {
     ByteBuffer buffer = ByteBuffer.wrap(value);
     return switch (type.kind()) {
       case TEXT -> new String(value, StandardCharsets.UTF_8);

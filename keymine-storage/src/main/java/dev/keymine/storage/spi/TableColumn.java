@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  * A column of a snapshot.
  *
  * @param name unique within the table
- * @param type the type under which all shards' values are compared, such as {@code text}
+ * @param type the type under which all shards' values are compared
  * @param unsupportedReason why the column cannot be profiled, or null
  * @param field how a Delta or Iceberg table stores the column; null for plain files
  */
 public record TableColumn(
     String name,
-    String type,
+    DataType type,
     @Nullable String unsupportedReason,
     Origin origin,
     @Nullable StoredField field) {
@@ -37,20 +37,21 @@ public record TableColumn(
     origin = Objects.requireNonNullElse(origin, Origin.EVERY_FILE);
   }
 
-  public TableColumn(String name, String type, @Nullable String unsupportedReason) {
+  public TableColumn(String name, DataType type, @Nullable String unsupportedReason) {
     this(name, type, unsupportedReason, Origin.EVERY_FILE);
   }
 
-  public TableColumn(String name, String type, @Nullable String unsupportedReason, Origin origin) {
+  public TableColumn(
+      String name, DataType type, @Nullable String unsupportedReason, Origin origin) {
     this(name, type, unsupportedReason, origin, null);
   }
 
-  public static TableColumn ofField(String name, String type, StoredField field) {
+  public static TableColumn ofField(String name, DataType type, StoredField field) {
     return new TableColumn(name, type, null, Origin.EVERY_FILE, field);
   }
 
   public static TableColumn ofUnsupportedField(String name, String reason, StoredField field) {
-    return new TableColumn(name, "nested", reason, Origin.EVERY_FILE, field);
+    return new TableColumn(name, DataType.NESTED, reason, Origin.EVERY_FILE, field);
   }
 
   /** Returns this column as one that is not decoded by a scan, and has no codes. */
@@ -69,7 +70,7 @@ public record TableColumn(
 
   /** Returns whether the column is a list, a map or a variant, whose values are never read. */
   public boolean hasNestedValues() {
-    return type.equals("nested");
+    return type.kind() == DataType.Kind.NESTED;
   }
 
   /**

@@ -139,7 +139,7 @@ public record TableSchema(
    */
   public boolean isStructPlaceholder(TableColumn column) {
     return column.origin() == TableColumn.Origin.SOME_FILES
-        && column.type().equals("null")
+        && column.type().kind() == DataType.Kind.NULL
         && hasStructFields(column.name());
   }
 

@@ -10,6 +10,7 @@ import dev.keymine.storage.TestTables;
 import dev.keymine.storage.csv.stream.TextInput;
 import dev.keymine.storage.file.Checksum;
 import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableColumn;
@@ -194,7 +195,7 @@ class CsvShardReaderTest {
   private static TableSchema createSchema(int columnCount, String nullValue) {
     return new TableSchema(
         IntStream.range(0, columnCount)
-            .mapToObj(i -> new TableColumn("c" + i, "text", null))
+            .mapToObj(i -> new TableColumn("c" + i, DataType.TEXT, null))
             .toList(),
         new CsvDialect(",", false, 0, nullValue));
   }

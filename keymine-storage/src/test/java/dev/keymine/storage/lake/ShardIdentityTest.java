@@ -8,6 +8,7 @@ import dev.keymine.storage.Storage;
 import dev.keymine.storage.TestTables;
 import dev.keymine.storage.file.Checksum;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.ShardFile;
@@ -73,7 +74,7 @@ class ShardIdentityTest {
 
   private static TableColumn createColumn(String name, int fieldId) {
     return TableColumn.ofField(
-        name, "text", new StoredField(fieldId, List.of(List.of(name)), null));
+        name, DataType.TEXT, new StoredField(fieldId, List.of(List.of(name)), null));
   }
 
   private static DeleteFile createDelete(FileReference file, TableColumn keyColumn) {

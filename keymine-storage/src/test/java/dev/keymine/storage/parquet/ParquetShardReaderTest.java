@@ -10,6 +10,7 @@ import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.TestTables;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardReader;
@@ -143,7 +144,7 @@ class ParquetShardReaderTest {
     Path first = writeParquet("first", "SELECT " + firstValue + " a, 1 b", "");
     Path second = writeParquet("second", "SELECT 1 b, " + secondValue + " a", "");
     TableSchema schema = mergeSchemas(first, second);
-    assertThat(schema.columns().getFirst().type()).isEqualTo(expectedType);
+    assertThat(schema.columns().getFirst().type()).hasToString(expectedType);
     assertThat(TestTables.readRepresentations(first, schema))
         .isEqualTo(TestTables.readRepresentations(second, schema));
     assertThat(TestTables.readRows(first, schema)).containsExactly(List.of(expectedText, "1"));
@@ -155,7 +156,7 @@ class ParquetShardReaderTest {
     Path second = writeParquet("second", "SELECT [3] a, '1' b, 1.5::DOUBLE c, 'y' d", "");
     TableSchema schema = mergeSchemas(first, second);
     assertThat(schema.columns())
-        .extracting(TableColumn::type)
+        .extracting(column -> column.type().toString())
         .containsExactly("nested", "mixed", "mixed", "text");
     assertThat(TestTables.readRows(second, schema)).containsExactly(List.of("y"));
   }
@@ -177,8 +178,8 @@ class ParquetShardReaderTest {
     TableSchema stored =
         TableSchema.ofParquet(
             List.of(
-                new TableColumn("a", "nested", "it is a struct"),
-                new TableColumn("f", "int64", null)));
+                new TableColumn("a", DataType.NESTED, "it is a struct"),
+                new TableColumn("f", DataType.INT64, null)));
     assertThat(TestTables.readRows(file, stored))
         .containsExactly(List.of("7"), List.of("8"), List.of("9"));
   }
@@ -341,7 +342,7 @@ class ParquetShardReaderTest {
           '"'
               + columns.get(i).name().replace("_byte_stream_split", "_plain").replace(".", "\".\"")
               + '"';
-      String type = columns.get(i).type();
+      String type = columns.get(i).type().toString();
       List<Object> values = representations.stream().map(row -> row.get(columnIndex)).toList();
       assertThat(queryColumn(file, "count(DISTINCT " + name + ")"))
           .as(name)

@@ -23,7 +23,8 @@ public record ShardContent(String lookupKey, ScanShard.Result scan) {
     Digest digest = new Digest().addSchema(schema);
     // Earlier releases rebased legacy timestamps differently, so their codes must not mix with new
     // ones.
-    if (schema.columns().stream().anyMatch(column -> column.type().contains("timestamp"))) {
+    if (schema.columns().stream()
+        .anyMatch(column -> column.type().toString().contains("timestamp"))) {
       digest.addValues("legacy offsets");
     }
     // Release 0.3.0 encoded the first of several fields that a name mapping matches.

@@ -2,6 +2,7 @@ package dev.keymine.engine.encoding.staging;
 
 import dev.keymine.engine.encoding.store.BlockStore;
 import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.TableSchema;
@@ -32,7 +33,8 @@ final class BatchStager {
     columns = new ColumnStager[schema.columns().size()];
     stagedColumns.forEach((index, column) ->
         columns[index] =
-            new ColumnStager(column, schema.columns().get(index).type().equals("double")));
+            new ColumnStager(
+                column, schema.columns().get(index).type().kind() == DataType.Kind.DOUBLE));
     sections = createSections();
   }
 

@@ -5,7 +5,7 @@ import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.storage.expression.ValueDomain;
-import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
@@ -31,16 +31,16 @@ final class ColumnOverlaps {
                   columnsByTable.size(),
                   index,
                   column.name(),
-                  ValueType.parseName(column.type()),
+                  column.type(),
                   new EnumMap<>(ValueDomain.class)));
         }
       }
       columnsByTable.add(columns);
     }
-    List<ValueType> types = streamColumns().map(SearchedColumn::type).distinct().toList();
+    List<DataType> types = streamColumns().map(SearchedColumn::type).distinct().toList();
     List<JoinKey> keys = new ArrayList<>();
     for (SearchedColumn column : streamColumns().toList()) {
-      for (ValueType otherType : types) {
+      for (DataType otherType : types) {
         ValueDomain domain = ValueDomain.findCommonDomain(column.type(), otherType);
         if (domain != null && column.keyIndexes().putIfAbsent(domain, keys.size()) == null) {
           keys.add(

@@ -1,7 +1,7 @@
 package dev.keymine.engine.join.driver;
 
 import dev.keymine.storage.expression.ValueDomain;
-import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.DataType;
 import java.util.Map;
 import java.util.Objects;
 
@@ -14,7 +14,7 @@ record SearchedColumn(
     int tableIndex,
     int columnIndex,
     String name,
-    ValueType type,
+    DataType type,
     Map<ValueDomain, Integer> keyIndexes) {
   int getKeyIndex(ValueDomain domain) {
     return Objects.requireNonNull(keyIndexes.get(domain));

@@ -2,7 +2,7 @@ package dev.keymine.engine.join.protocol;
 
 import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.parquet.RawValues;
-import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,8 +36,7 @@ public record JoinKey(
               : value.length - cursor.position;
       String text =
           RawValues.formatValue(
-              ValueType.parseName("text"),
-              Arrays.copyOfRange(value, cursor.position, cursor.position + length));
+              DataType.TEXT, Arrays.copyOfRange(value, cursor.position, cursor.position + length));
       if (domain != ValueDomain.TEXT) {
         text =
             value[cursor.position] == INVALID_PREFIX ? text.substring(1) : domain.formatValue(text);

@@ -4,7 +4,7 @@ import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.engine.join.protocol.ValueScan;
 import dev.keymine.storage.expression.ValueDomain;
-import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.DataType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,20 +15,15 @@ import java.util.Map;
  *
  * @param keys by key index
  */
-record KeyGroup(JoinKey readKey, ValueType firstType, Map<Integer, JoinKey> keys) {
+record KeyGroup(JoinKey readKey, DataType firstType, Map<Integer, JoinKey> keys) {
   /** Returns the groups of the keys of one table. */
   static List<KeyGroup> groupKeys(ValueScan scan, int tableIndex) {
     Map<JoinKey, KeyGroup> groups = new LinkedHashMap<>();
     for (int index = 0; index < scan.keys().size(); index++) {
       JoinKey key = scan.keys().get(index);
       if (key.tableIndex() == tableIndex) {
-        ValueType type =
-            ValueType.parseName(
-                scan.schemas()
-                    .get(tableIndex)
-                    .columns()
-                    .get(key.columnIndexes().getFirst())
-                    .type());
+        DataType type =
+            scan.schemas().get(tableIndex).columns().get(key.columnIndexes().getFirst()).type();
         JoinKey readKey =
             key.columnIndexes().size() == 1 && ValueDomain.ofType(type) == ValueDomain.TEXT
                 ? new JoinKey(

@@ -5,7 +5,6 @@ import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.engine.join.protocol.ByteCursor;
 import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.storage.expression.RowCondition;
-import dev.keymine.storage.parquet.ValueType;
 import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.TableSchema;
@@ -89,7 +88,7 @@ final class KeyReader {
     int columnIndex = key.columnIndexes().get(index);
     ValueConverter converter =
         new ValueConverter(
-            ValueType.parseName(schema.columns().get(columnIndex).type()),
+            schema.columns().get(columnIndex).type(),
             key.domains().get(index),
             key.keepsInvalidText());
     batch.readBlocks(

@@ -4,8 +4,8 @@ import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.storage.expression.ValueDomain;
-import dev.keymine.storage.parquet.ValueType;
 import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.DataType;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -25,12 +25,12 @@ final class ValueConverter {
   /** A sign, a point and 20 digits. */
   private static final int MAX_DECIMAL_LENGTH = 22;
 
-  private final ValueType type;
+  private final DataType type;
   private final ValueDomain domain;
   private final boolean keepsInvalidText;
   private final byte[] digits = new byte[MAX_DECIMAL_LENGTH + Words.PADDING_BYTES];
 
-  ValueConverter(ValueType type, ValueDomain domain, boolean keepsInvalidText) {
+  ValueConverter(DataType type, ValueDomain domain, boolean keepsInvalidText) {
     this.type = type;
     this.domain = domain;
     this.keepsInvalidText = keepsInvalidText;
@@ -70,19 +70,19 @@ final class ValueConverter {
   }
 
   private void appendLong(long value, ValueBuffer buffer) {
-    ValueType.Kind kind = type.kind();
-    if (kind == ValueType.Kind.DOUBLE) {
+    DataType.Kind kind = type.kind();
+    if (kind == DataType.Kind.DOUBLE) {
       double number = Double.longBitsToDouble(value);
       double unscaled = Math.rint(number * DOUBLE_FACTOR);
       if (Math.abs(unscaled) < MAX_EXACT_UNSCALED && unscaled / DOUBLE_FACTOR == number) {
         appendDecimal((long) unscaled, DOUBLE_SCALE, buffer);
         return;
       }
-    } else if (kind != ValueType.Kind.FLOAT
+    } else if (kind != DataType.Kind.FLOAT
         && value != Long.MIN_VALUE
-        && (value >= 0 || kind != ValueType.Kind.UINT64)) {
+        && (value >= 0 || kind != DataType.Kind.UINT64)) {
       appendDecimal(
-          kind == ValueType.Kind.DATE ? value * SECONDS_PER_DAY : value, type.scale(), buffer);
+          kind == DataType.Kind.DATE ? value * SECONDS_PER_DAY : value, type.scale(), buffer);
       return;
     }
     appendRawValue(ByteBuffer.allocate(Long.BYTES).putLong(value).array(), buffer);
@@ -115,10 +115,10 @@ final class ValueConverter {
     if (canonicalLength > 0) {
       buffer.append(data, start, canonicalLength);
     } else if (domain == ValueDomain.UUID
-        && type.kind() == ValueType.Kind.BINARY
+        && type.kind() == DataType.Kind.BINARY
         && length == 2 * Long.BYTES) {
       byte[] value = Arrays.copyOfRange(data, start, start + length);
-      appendString(ValueDomain.convertRawValue(ValueType.parseName("uuid"), value), buffer);
+      appendString(ValueDomain.convertRawValue(DataType.of(DataType.Kind.UUID), value), buffer);
     } else {
       appendParsedText(data, start, length, buffer);
     }

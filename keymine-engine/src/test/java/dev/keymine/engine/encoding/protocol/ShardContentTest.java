@@ -2,6 +2,7 @@ package dev.keymine.engine.encoding.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.Digest;
 import dev.keymine.storage.spi.FileReference;
@@ -29,7 +30,8 @@ class ShardContentTest {
   @Test
   void doesNotReuseTheCodesOfRelease030ForAFieldWithTwoMappedNames() {
     StoredField field = new StoredField(1, List.of(List.of("a"), List.of("b")), null);
-    TableSchema schema = TableSchema.ofFields(List.of(TableColumn.ofField("a", "text", field)));
+    TableSchema schema =
+        TableSchema.ofFields(List.of(TableColumn.ofField("a", DataType.TEXT, field)));
     assertThat(ShardContent.computeSchemaKey(schema))
         .doesNotStartWith(new Digest().addSchema(schema).formatValue());
   }
@@ -37,7 +39,9 @@ class ShardContentTest {
   private static String computeSchemaKey(String defaultText) {
     return ShardContent.computeSchemaKey(
         TableSchema.ofFields(
-            List.of(TableColumn.ofField("a", "text", new StoredField(1, List.of(), defaultText)))));
+            List.of(
+                TableColumn.ofField(
+                    "a", DataType.TEXT, new StoredField(1, List.of(), defaultText)))));
   }
 
   private static String computeRowsId(String checksum, String keyName) {
@@ -48,7 +52,7 @@ class ShardContentTest {
             file,
             0,
             "",
-            List.of(new TableColumn(keyName, "int64", null)));
+            List.of(new TableColumn(keyName, DataType.INT64, null)));
     return ShardContent.computeRowsId(
         new Shard(
             "s",

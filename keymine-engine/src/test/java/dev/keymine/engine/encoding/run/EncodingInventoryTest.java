@@ -9,6 +9,7 @@ import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumn;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumns;
 import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
@@ -45,7 +46,7 @@ class EncodingInventoryTest {
               "table",
               new TableSchema(
                   IntStream.range(0, COLUMN_COUNT)
-                      .mapToObj(i -> new TableColumn("c" + i, "text", null))
+                      .mapToObj(i -> new TableColumn("c" + i, DataType.TEXT, null))
                       .toList(),
                   null),
               workerIds.stream()

@@ -1,6 +1,7 @@
 package dev.keymine.engine.encoding.worker;
 
 import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.time.Instant;
@@ -68,7 +69,7 @@ record TestTable(int columnCount, List<List<String[]>> shards) {
   TableSchema getSchema() {
     return new TableSchema(
         IntStream.range(0, columnCount)
-            .mapToObj(i -> new TableColumn("c" + i, "text", null))
+            .mapToObj(i -> new TableColumn("c" + i, DataType.TEXT, null))
             .toList(),
         new CsvDialect(",", false, 0, "NULL"));
   }

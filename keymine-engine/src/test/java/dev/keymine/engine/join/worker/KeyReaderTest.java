@@ -9,6 +9,7 @@ import dev.keymine.storage.expression.RowCondition;
 import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
@@ -28,7 +29,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeyReaderTest {
   private static final TableSchema SCHEMA =
       TableSchema.ofParquet(
-          Stream.of("a", "b", "c").map(name -> new TableColumn(name, "text", null)).toList());
+          Stream.of("a", "b", "c")
+              .map(name -> new TableColumn(name, DataType.TEXT, null))
+              .toList());
 
   private final Random random = new Random(1);
 

@@ -8,7 +8,7 @@ import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.file.SharedDisk;
-import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.DataType;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -22,8 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ValueCombinerTest {
   private static final JoinKey KEY =
       new JoinKey(0, List.of(0), List.of(ValueDomain.TEXT), null, /* keepsInvalidText= */ true);
-  private static final KeyGroup GROUP =
-      new KeyGroup(KEY, ValueType.parseName("text"), Map.of(0, KEY, 1, KEY));
+  private static final KeyGroup GROUP = new KeyGroup(KEY, DataType.TEXT, Map.of(0, KEY, 1, KEY));
   private static final int BLOCK_COUNT = 60;
   private static final int BLOCK_ROW_COUNT = 500;
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.parquet.RawValues;
-import dev.keymine.storage.parquet.ValueType;
 import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.DataType;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ class ValueConverterTest {
         "double"
       })
   void convertsFixedWidthValues(String typeName) {
-    ValueType type = ValueType.parseName(typeName);
+    DataType type = DataType.parseName(typeName);
     for (int i = 0; i < 20_000; i++) {
       long drawn =
           i == 0
@@ -70,12 +70,11 @@ class ValueConverterTest {
           Arrays.copyOf(
               text.getBytes(StandardCharsets.UTF_8), text.length() + ColumnValues.PADDING_BYTES);
       ColumnValues column = new ColumnValues.Bytes(data, new int[1], new int[] {text.length()});
-      assertThat(convertValue(ValueType.parseName("text"), ValueDomain.NUMBER, column))
-          .isEqualTo(expected);
+      assertThat(convertValue(DataType.TEXT, ValueDomain.NUMBER, column)).isEqualTo(expected);
     }
   }
 
-  private static String convertValue(ValueType type, ValueDomain domain, ColumnValues column) {
+  private static String convertValue(DataType type, ValueDomain domain, ColumnValues column) {
     ColumnValues converted =
         new ValueConverter(type, domain, true).convertValues(column, 1, new ValueBuffer(0, 0));
     return new String(RawValues.copyValue(converted, 0), StandardCharsets.UTF_8);
