@@ -39,6 +39,26 @@ record ReleaseFixture(Path directory) {
     return Files.readString(directory.resolve("responses").resolve(name));
   }
 
+  /**
+   * Asserts that the job at {@code path} has the result that the release returned for {@code
+   * storedJob}.
+   */
+  void assertStoredResult(TestApi api, String path, JsonNode storedJob) throws Exception {
+    String name = "results/" + storedJob.get("id").asText();
+    String token = api.getCluster().getAdminToken();
+    switch (storedJob.get("kind").asText()) {
+      case "profile" ->
+          assertThat(api.getText(path + "/result?format=canonical&interim=true", token))
+              .as(name)
+              .isEqualTo(readText(name + ".txt"));
+      case "violations" ->
+          assertThat(api.getText(path + "/violations", token))
+              .as(name)
+              .isEqualTo(readText(name + ".csv"));
+      default -> assertContains(api.getJson(path + "/report"), readResponse(name + ".json"), name);
+    }
+  }
+
   /** Objects in {@code actual} may have additional fields. */
   static void assertContains(JsonNode actual, JsonNode expected, String path) {
     if (expected.isObject()) {

@@ -134,7 +134,7 @@ class ReleaseFormatTest {
                     .asText())
             .isEqualTo(Version.CURRENT);
       }
-      assertStoredResult(path, stored);
+      fixture.assertStoredResult(api, path, stored);
       if (!stored.at("/options/contract").hasNonNull("row_count_change")) {
         assertThat(api.getJson(api.submitJob(body, token)).get("reused_job"))
             .isEqualTo(job.get("id"));
@@ -210,28 +210,8 @@ class ReleaseFormatTest {
       }
       if (!expected.get("state").asText().equals("failed")) {
         assertThat(job.get("result_warning").asText()).contains("computed this result");
-        assertStoredResult(path, expected);
+        fixture.assertStoredResult(api, path, expected);
       }
-    }
-  }
-
-  /**
-   * Asserts that the job at {@code path} has the result that the release returned for {@code
-   * storedJob}.
-   */
-  private void assertStoredResult(String path, JsonNode storedJob) throws Exception {
-    String name = "results/" + storedJob.get("id").asText();
-    switch (storedJob.get("kind").asText()) {
-      case "profile" ->
-          assertThat(getText(path + "/result?format=canonical&interim=true"))
-              .as(name)
-              .isEqualTo(fixture.readText(name + ".txt"));
-      case "violations" ->
-          assertThat(getText(path + "/violations"))
-              .as(name)
-              .isEqualTo(fixture.readText(name + ".csv"));
-      default ->
-          assertContains(api.getJson(path + "/report"), fixture.readResponse(name + ".json"), name);
     }
   }
 
