@@ -10,6 +10,7 @@
     <module>keymine-common</module>
     <module>keymine-test-support</module>
     <module>keymine-lattice</module>
+    <module>keymine-kernel</module>
     <module>keymine-storage</module>
     <module>keymine-rpc</module>
     <module>keymine-raft</module>

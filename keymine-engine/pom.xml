@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.keymine</groupId>
-      <artifactId>keymine-lattice</artifactId>
+      <artifactId>keymine-kernel</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -73,7 +73,7 @@ public final class Futures {
     AtomicInteger remainingCount = new AtomicInteger(inputs.size());
     CompletableFuture<List<R>> outcome =
         inputs.isEmpty() ? CompletableFuture.completedFuture(results) : new CompletableFuture<>();
-    Runnable lane =
+    Runnable worker =
         () -> {
           try {
             for (int i = nextIndex.getAndIncrement();
@@ -90,7 +90,7 @@ public final class Futures {
         };
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int i = 0; i < Math.min(concurrency, inputs.size()); i++) {
-        executor.execute(lane);
+        executor.execute(worker);
       }
       try {
         return await(outcome);

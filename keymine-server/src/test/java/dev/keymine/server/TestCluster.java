@@ -2,8 +2,8 @@ package dev.keymine.server;
 
 import static dev.keymine.testsupport.Conditions.waitUntil;
 
-import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.security.CredentialFiles;
 import dev.keymine.rpc.security.NodeCredentials;

@@ -53,12 +53,13 @@ class ArchitectureTest {
   @CsvSource({
     "common, ''",
     "lattice, common",
+    "kernel, common lattice",
     "storage, common lattice",
     "rpc, common",
     "raft, common rpc",
     "report, common lattice",
     "api, common storage",
-    "engine, common lattice storage rpc report api",
+    "engine, common lattice kernel storage rpc report api",
     "client, common storage rpc report api",
   })
   void moduleUsesOnlyItsAllowedModules(String module, String allowedModules) {

@@ -5,12 +5,12 @@ import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
-import dev.keymine.engine.discovery.Checkpoint;
-import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.search.Checkpoint;
+import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;

@@ -5,9 +5,9 @@ import static dev.keymine.testing.FaultyCluster.createTag;
 import static dev.keymine.testing.FaultyCluster.getWorkerId;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.engine.discovery.Checkpoint;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.search.Checkpoint;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.spi.Snapshot;

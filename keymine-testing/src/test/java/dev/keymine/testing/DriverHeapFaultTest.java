@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.PartialReason;
-import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.reference.ReferenceProfiler;
@@ -37,8 +37,8 @@ class DriverHeapFaultTest {
     "AgreeSetBuffer.flushSets, 6, 0, 2",
     "TaskSender.addReplies, 20, 1000000000, 2",
     "NegativeCover., 100, 0, 2",
-    "dev.keymine.engine.discovery., 200, 0, 1",
-    "dev.keymine.engine.discovery., 400, 20000, 2"
+    "dev.keymine.engine.search., 200, 0, 1",
+    "dev.keymine.engine.search., 400, 20000, 2"
   })
   void staysExactIfAComputationFails(
       String caller, int maxSkipCount, long shortJobWork, int workerCount) {

@@ -8,9 +8,9 @@ import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
 import dev.keymine.engine.shuffle.protocol.PushBlock;
 import dev.keymine.engine.shuffle.protocol.SendRows;
-import dev.keymine.engine.validation.protocol.SortFingerprints;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.InputOptions;
@@ -136,7 +136,7 @@ class EngineLimitsTest {
       Queue<PushBlock> blocks = new ConcurrentLinkedQueue<>();
       cluster.network.setInterceptor(message -> {
         if (message.request() instanceof SendRows send) {
-          // A sender has one lane for each of its two threads.
+          // A sender has one sender thread for each of its two compute threads.
           laneReducerPairCount.addAndGet(2 * send.reducerIds().size());
         } else if (message.request() instanceof PushBlock block) {
           blocks.add(block);

@@ -6,7 +6,7 @@ import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.driver.SearchConfig.ShuffleMode;
 import dev.keymine.engine.runtime.EngineConfig;
-import dev.keymine.engine.validation.protocol.ValidationLimits;
+import dev.keymine.kernel.region.RoundLimits;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.report.format.FormatOptions;
@@ -84,7 +84,7 @@ record EngineScenario(
             .setForcesNewRowChecks(sampleRowCount != 128)
             .setBaselinePageSetCount(sampleRowCount)
             .setValidation(
-                new ValidationLimits(
+                new RoundLimits(
                     chooseElement(random, 2, 16, 4096),
                     chooseElement(random, 2, 4, 32),
                     chooseElement(random, 0, 0, 64, 512, 4096, 1 << 30)))

@@ -9,20 +9,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.discovery.Checkpoint;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.RenewLease;
+import dev.keymine.engine.search.Checkpoint;
+import dev.keymine.engine.search.fingerprint.protocol.CheckFingerprints;
+import dev.keymine.engine.search.fingerprint.protocol.FetchFingerprints;
+import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
+import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.shuffle.protocol.CloseExchange;
 import dev.keymine.engine.shuffle.protocol.OpenExchange;
 import dev.keymine.engine.shuffle.protocol.PushBlock;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
-import dev.keymine.engine.validation.protocol.CheckFingerprints;
-import dev.keymine.engine.validation.protocol.FetchFingerprints;
-import dev.keymine.engine.validation.protocol.SortFingerprints;
-import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.ByteSlice;
 import dev.keymine.rpc.Request;
@@ -226,14 +226,14 @@ class FaultScenarioTest {
         unclosedIds.add(close.exchangeId());
         return Acknowledgement.INSTANCE;
       }
-      // Otherwise the first pivot may end before the third lane has started.
-      if (message.request() instanceof ValidateRows rows && rows.laneIndex() > 0) {
+      // Otherwise the first pivot may end before the third slot has started.
+      if (message.request() instanceof ValidateRows rows && rows.slotIndex() > 0) {
         waitUntil("three waves are open", () -> mostOpenCount.get() >= 3);
       }
       List<Long> earlierIds = List.copyOf(unclosedIds);
       Object reply = cluster.network.deliverMessage(message);
       if (message.targetId().equals(VICTIM_ID) && message.request() instanceof OpenExchange open) {
-        // Each of three lanes has a wave in flight, so earlier waves may be open at the request.
+        // Each of three slots has a wave in flight, so earlier waves may be open at the request.
         mostOpenCount.accumulateAndGet(open.openIds().length, Math::max);
         earlierIds.stream()
             .filter(

@@ -9,7 +9,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.validation.protocol.SortFingerprints;
+import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;

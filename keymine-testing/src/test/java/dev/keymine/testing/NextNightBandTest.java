@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
-import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.testing.FaultyCluster.Resources;
 import dev.keymine.testing.reference.Item;
 import java.io.IOException;

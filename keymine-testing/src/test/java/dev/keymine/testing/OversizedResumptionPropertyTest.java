@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.PartialReason;
-import dev.keymine.engine.discovery.Checkpoint;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.search.Checkpoint;
 import dev.keymine.lattice.PackedSets;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.Snapshot;

@@ -7,7 +7,6 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobStatistics;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.discovery.Checkpoint;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
@@ -17,11 +16,12 @@ import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.incremental.protocol.WitnessRequests;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.search.Checkpoint;
+import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
+import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.shuffle.protocol.PushBlock;
 import dev.keymine.engine.shuffle.protocol.SendRows;
-import dev.keymine.engine.validation.protocol.SortFingerprints;
-import dev.keymine.engine.validation.protocol.ValidateRows;
-import dev.keymine.engine.validation.protocol.ValidationLimits;
+import dev.keymine.kernel.region.RoundLimits;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Routing;
 import dev.keymine.rpc.codec.RequestCodec;
@@ -275,7 +275,7 @@ class RewrittenFilesTest {
               .setMinHeavyRowCount(1)
               .setShuffleMode(mode)
               .setValidation(
-                  new ValidationLimits(
+                  new RoundLimits(
                       chooseElement(random, 8, 64, 8192), chooseElement(random, 2, 4, 20), 64))
               .setMaxWaveBytes(chooseElement(random, 1 << 10, 1 << 30))
               .setMaxUnpackedSetCount(chooseElement(random, 32, 1 << 19))

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.validation.protocol.ValidateRows;
+import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;

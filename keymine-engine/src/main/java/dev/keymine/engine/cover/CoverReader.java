@@ -2,9 +2,9 @@ package dev.keymine.engine.cover;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.validation.protocol.PairRegion;
-import dev.keymine.engine.validation.region.BranchPlanner;
-import dev.keymine.engine.validation.region.BranchPlanner.Branch;
+import dev.keymine.engine.search.region.worker.BranchPlanner;
+import dev.keymine.engine.search.region.worker.BranchPlanner.Branch;
+import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.PackedSets;

@@ -3,7 +3,7 @@ package dev.keymine.engine.cover;
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
 import dev.keymine.common.Hashes;
-import dev.keymine.engine.validation.protocol.PairRegion;
+import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.PackedSets;
 import dev.keymine.lattice.SetList;

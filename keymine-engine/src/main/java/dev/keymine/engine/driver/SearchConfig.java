@@ -1,6 +1,6 @@
 package dev.keymine.engine.driver;
 
-import dev.keymine.engine.validation.protocol.ValidationLimits;
+import dev.keymine.kernel.region.RoundLimits;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -19,8 +19,8 @@ import java.util.function.LongSupplier;
  * @param maxConflictCount the most conflicting fingerprints of a narrow shuffle that are all
  *     followed up
  * @param minPilotBytes a shuffle of this size tries a small wave first
- * @param shortJobWorkPerThread a search of more work for each thread also searches bands of low
- *     levels
+ * @param shortJobWorkPerThread a search of more work for each thread also searches bounded passes
+ *     of low levels
  * @param maxInlineSetCount the most copies of agree sets that the driver itself sends in one round
  * @param maxUnpackedSetCount a cover with more agree sets packs them, and workers compact them
  * @param stragglerMargin how much longer than three median tasks a task may take before it is raced
@@ -41,7 +41,7 @@ public record SearchConfig(
     int maxConflictCount,
     long minPilotBytes,
     ShuffleMode shuffleMode,
-    ValidationLimits validation,
+    RoundLimits validation,
     Duration checkpointInterval,
     long shortJobWorkPerThread,
     int maxInlineSetCount,
@@ -101,7 +101,7 @@ public record SearchConfig(
     private int maxConflictCount = 1 << 14;
     private long minPilotBytes = 64 << 20;
     private ShuffleMode shuffleMode = ShuffleMode.CHEAPEST;
-    private ValidationLimits validation = ValidationLimits.DEFAULT;
+    private RoundLimits validation = RoundLimits.DEFAULT;
     private Duration checkpointInterval = Duration.ofSeconds(1);
     private long shortJobWorkPerThread = 1_000_000_000L;
     private int maxInlineSetCount = 1 << 16;
@@ -169,7 +169,7 @@ public record SearchConfig(
       return this;
     }
 
-    public Builder setValidation(ValidationLimits validation) {
+    public Builder setValidation(RoundLimits validation) {
       this.validation = validation;
       return this;
     }

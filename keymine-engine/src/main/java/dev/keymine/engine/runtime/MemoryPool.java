@@ -2,6 +2,7 @@ package dev.keymine.engine.runtime;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.common.Memory;
 import dev.keymine.engine.job.JobTag;
 import java.util.Iterator;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.keymine.engine.runtime;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.ComputePool;
+import dev.keymine.common.Memory;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.Storage;

@@ -139,14 +139,14 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
             split.ifPresent(next -> compute.runAll(1, _ -> consumer.accept(next)));
             return split.isPresent();
           };
-      int laneCount = compute.getThreadCount() + 1;
+      int readerCount = compute.getThreadCount() + 1;
       Futures.runForEach(
-          Collections.nCopies(laneCount, readNextSplit),
-          laneCount,
-          lane -> {
+          Collections.nCopies(readerCount, readNextSplit),
+          readerCount,
+          readSplit -> {
             boolean hasSplit = true;
             while (hasSplit) {
-              hasSplit = Futures.callWithPermits(splitPermits, 1, lane);
+              hasSplit = Futures.callWithPermits(splitPermits, 1, readSplit);
             }
           });
       if (!Checksum.matchesStored(reader.getChecksum(), checksum)) {

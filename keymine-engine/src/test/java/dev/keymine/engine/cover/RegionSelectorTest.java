@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.SequentialCompute;
-import dev.keymine.engine.validation.protocol.PairRegion;
+import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.PackedSets;
 import java.util.SplittableRandom;

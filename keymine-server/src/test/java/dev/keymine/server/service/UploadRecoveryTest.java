@@ -21,7 +21,7 @@ import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.discovery.DiscoveryJob;
+import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.server.Fixtures;
 import dev.keymine.server.worker.UploadStore;
 import dev.keymine.storage.spi.InputOptions;

@@ -1,8 +1,8 @@
 package dev.keymine.server.service;
 
-import dev.keymine.engine.discovery.Checkpoint;
 import dev.keymine.engine.runtime.FinishJob;
 import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.search.Checkpoint;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import java.util.concurrent.CompletableFuture;

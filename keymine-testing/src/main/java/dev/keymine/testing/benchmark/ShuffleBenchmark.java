@@ -23,12 +23,12 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
-import dev.keymine.engine.shuffle.protocol.RecordLayout;
-import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.snapshot.SnapshotBuilder;
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.rpc.DeferredTransport;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.RequestRouter;
@@ -68,7 +68,7 @@ import java.util.stream.IntStream;
  * The reducers only partition and checksum them. The worker of index 0 prints the measurements.
  *
  * <p>Arguments: INDEX HOST:PORT,... CREDENTIALS_DIRECTORY CSV_DIRECTORY CACHE_DIRECTORY REPEATS
- * SHUFFLES HASH_ROUNDS. Each measurement has SHUFFLES shuffles, on lanes if there are several.
+ * SHUFFLES HASH_ROUNDS. Each measurement has SHUFFLES shuffles, on slots if there are several.
  * HASH_ROUNDS, at least 1, is the reducers' work for a record.
  */
 public final class ShuffleBenchmark implements JobKind<Long> {
@@ -203,8 +203,8 @@ public final class ShuffleBenchmark implements JobKind<Long> {
     };
     Shuffler shuffler = new Shuffler(session, () -> {});
     Set<Long> checksums = new HashSet<>();
-    List<Shuffler> lanes = shuffleCount == 1 ? List.of(shuffler) : shuffler.createExtraLanes();
-    Queue<Shuffler> idleLanes = new ConcurrentLinkedQueue<>(lanes);
+    List<Shuffler> slots = shuffleCount == 1 ? List.of(shuffler) : shuffler.createExtraSlots();
+    Queue<Shuffler> idleSlots = new ConcurrentLinkedQueue<>(slots);
     List<String> workerIds = session.workers.listReachableIds();
     for (int repeat = 0; repeat < repeatCount; repeat++) {
       long startCpuNanos = sumCpuNanos(session, workerIds);
@@ -212,7 +212,7 @@ public final class ShuffleBenchmark implements JobKind<Long> {
       checksums.addAll(
           Futures.mapConcurrently(
               Collections.nCopies(shuffleCount, route),
-              lanes.size(),
+              slots.size(),
               _ -> {
                 ShuffleKey key =
                     new ShuffleKey(
@@ -220,14 +220,14 @@ public final class ShuffleBenchmark implements JobKind<Long> {
                         session.table.getCodeBits(route),
                         Long.SIZE,
                         Hashes.mixBits(lastSeed.incrementAndGet()));
-                Shuffler lane = idleLanes.remove();
+                Shuffler slot = idleSlots.remove();
                 long checksum =
                     shuffleRows(
-                        lane,
+                        slot,
                         sample,
                         new StreamPlan(key, layout, List.of(), false, null),
                         workerIds.size());
-                idleLanes.add(lane);
+                idleSlots.add(slot);
                 return checksum;
               }));
       double seconds = (System.nanoTime() - startNanos) / 1e9 / shuffleCount;

@@ -63,10 +63,11 @@ public final class ShardStager {
 
   /** Stages all splits. {@code splitPermits} bounds the splits in memory on this worker. */
   StagedShard stageShard(ShardReader reader, Compute compute, Semaphore splitPermits) {
-    List<Integer> lanes = IntStream.rangeClosed(0, compute.getThreadCount()).boxed().toList();
+    List<Integer> readerIndexes =
+        IntStream.rangeClosed(0, compute.getThreadCount()).boxed().toList();
     Futures.runForEach(
-        lanes,
-        lanes.size(),
+        readerIndexes,
+        readerIndexes.size(),
         _ -> {
           boolean hasSplit = true;
           while (hasSplit) {

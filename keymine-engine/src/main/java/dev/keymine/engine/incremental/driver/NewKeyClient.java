@@ -9,7 +9,7 @@ import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
-import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.kernel.record.ShuffleKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

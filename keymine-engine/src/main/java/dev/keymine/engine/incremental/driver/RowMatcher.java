@@ -15,9 +15,9 @@ import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
-import dev.keymine.engine.shuffle.protocol.RecordLayout;
-import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.kernel.record.ShuffleKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -309,11 +309,11 @@ final class RowMatcher {
 
   private void matchWave(Wave wave, boolean spread) {
     List<RowRequests.UnmatchedRows> replies =
-        wave.callAllReducers(part ->
+        wave.callAllReducers(reducer ->
             new RowRequests.MatchRows(
                 session.tag,
-                part.getInput(0),
-                part.getRecordCount(0),
+                reducer.getInput(0),
+                reducer.getRecordCount(0),
                 baseline.digestColumnIndexes(),
                 spread));
     unfinishedDeliveryCount.set(0);

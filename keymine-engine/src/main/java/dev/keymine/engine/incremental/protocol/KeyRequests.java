@@ -4,7 +4,7 @@ import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
-import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.rpc.Request;
 import java.util.Arrays;
 import java.util.Collection;

@@ -1,7 +1,7 @@
 package dev.keymine.engine.incremental.protocol;
 
 import dev.keymine.engine.encoding.PartIds;
-import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.kernel.record.RecordLayout;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;

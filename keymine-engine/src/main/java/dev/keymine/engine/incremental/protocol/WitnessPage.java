@@ -1,6 +1,6 @@
 package dev.keymine.engine.incremental.protocol;
 
-import dev.keymine.engine.shuffle.protocol.Witnesses;
+import dev.keymine.kernel.record.Witnesses;
 import java.util.ArrayList;
 import java.util.List;
 

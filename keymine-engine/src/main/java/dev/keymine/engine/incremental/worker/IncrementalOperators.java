@@ -1,12 +1,12 @@
 package dev.keymine.engine.incremental.worker;
 
 import dev.keymine.common.Compute;
+import dev.keymine.common.Memory;
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.incremental.protocol.KeyRequests;
 import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.runtime.Memory;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.protocol.SendRows;

@@ -6,7 +6,7 @@ import dev.keymine.engine.incremental.protocol.KeyFilter;
 import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.shuffle.protocol.SendRows;
-import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.kernel.record.ShuffleKey;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

@@ -5,7 +5,7 @@ import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.incremental.protocol.KeyFilter;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.incremental.protocol.WitnessRequests;
-import dev.keymine.engine.shuffle.protocol.Witnesses;
+import dev.keymine.kernel.record.Witnesses;
 import dev.keymine.lattice.ColumnSet;
 import java.util.ArrayList;
 import java.util.Arrays;

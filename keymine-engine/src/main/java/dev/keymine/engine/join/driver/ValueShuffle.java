@@ -146,14 +146,14 @@ final class ValueShuffle {
       Function<ReceivedValues, Request<R>> createRequest, R empty, BinaryOperator<R> merge) {
     AtomicReference<R> total = new AtomicReference<>(empty);
     shuffleValues(wave ->
-        wave.callAllReducers(part -> createRequest.apply(getValues(part))).stream()
+        wave.callAllReducers(reducer -> createRequest.apply(getValues(reducer))).stream()
             .reduce(merge)
             .ifPresent(reply -> total.accumulateAndGet(reply, merge)));
     return Objects.requireNonNull(total.get());
   }
 
-  ReceivedValues getValues(Wave.Part part) {
-    return new ReceivedValues(part.getInput(0), part.getRecordCount(0), keys.size());
+  ReceivedValues getValues(Wave.ReducerInput reducer) {
+    return new ReceivedValues(reducer.getInput(0), reducer.getRecordCount(0), keys.size());
   }
 
   /** Returns, after the shuffle, the rows that the condition of a key selects. */

@@ -12,17 +12,17 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 
 /**
- * What the open waves of concurrent lanes hold on each reducer. A wave starts once most reducers
- * have memory for it, and leaves out the others, so no lane waits for the stragglers of another.
+ * What the open waves of concurrent slots hold on each reducer. A wave starts once most reducers
+ * have memory for it, and leaves out the others, so no slot waits for the stragglers of another.
  * Thread-safe.
  */
 final class ReducerLoads {
   private static final double MIN_AVAILABLE_SHARE = 0.75;
 
-  /** Reducing a part takes the memory of this share of a full part's records. */
+  /** Reducing a load takes the memory of this share of a full load's records. */
   private static final double OVERHEAD_SHARE = 0.3;
 
-  /** On average, this share of an open part's work is left. */
+  /** On average, this share of an open load's work is left. */
   private static final double REMAINING_WORK_SHARE = 0.5;
 
   /** Orders the waves that are being admitted, so that small ones cannot starve a large one. */
@@ -32,15 +32,15 @@ final class ReducerLoads {
   private final double limitBytes;
 
   @GuardedBy("this")
-  private final Map<String, List<Part>> partsByWorker = new HashMap<>();
+  private final Map<String, List<Load>> loadsByWorker = new HashMap<>();
 
   /** The rows of one wave on one reducer. Releasing it again has no effect. */
-  final class Part {
+  final class Load {
     private final String workerId;
     private final double bytes;
     private final double work;
 
-    private Part(String workerId, double bytes, double work) {
+    private Load(String workerId, double bytes, double work) {
       this.workerId = workerId;
       this.bytes = bytes;
       this.work = work;
@@ -48,20 +48,20 @@ final class ReducerLoads {
 
     void release() {
       synchronized (ReducerLoads.this) {
-        getParts(workerId).remove(this);
+        getLoads(workerId).remove(this);
         ReducerLoads.this.notifyAll();
       }
     }
   }
 
-  /** A reducer can hold {@code partCount} parts of {@code capacityBytes}, or more small ones. */
-  ReducerLoads(int partCount, double capacityBytes) {
+  /** A reducer can hold {@code loadCount} loads of {@code capacityBytes}, or more small ones. */
+  ReducerLoads(int loadCount, double capacityBytes) {
     overheadBytes = OVERHEAD_SHARE * capacityBytes;
-    limitBytes = partCount * (capacityBytes + overheadBytes);
+    limitBytes = loadCount * (capacityBytes + overheadBytes);
   }
 
   /**
-   * Waits until most of {@code count} among {@code workerIds} can hold a part of {@code bytes}, and
+   * Waits until most of {@code count} among {@code workerIds} can hold a load of {@code bytes}, and
    * returns all that can.
    */
   synchronized Set<String> awaitAvailableWorkers(List<String> workerIds, int count, double bytes) {
@@ -86,23 +86,23 @@ final class ReducerLoads {
 
   synchronized boolean canHold(String workerId, double bytes) {
     double totalBytes = bytes + overheadBytes;
-    for (Part part : getParts(workerId)) {
-      totalBytes += part.bytes + overheadBytes;
+    for (Load load : getLoads(workerId)) {
+      totalBytes += load.bytes + overheadBytes;
     }
-    return totalBytes <= limitBytes || getParts(workerId).isEmpty();
+    return totalBytes <= limitBytes || getLoads(workerId).isEmpty();
   }
 
-  synchronized Part addPart(String workerId, double bytes, double work) {
-    Part part = new Part(workerId, bytes, work);
-    getParts(workerId).add(part);
-    return part;
+  synchronized Load addLoad(String workerId, double bytes, double work) {
+    Load load = new Load(workerId, bytes, work);
+    getLoads(workerId).add(load);
+    return load;
   }
 
-  /** Returns the work of the open parts of {@code workerId}. */
+  /** Returns the work of the open loads of {@code workerId}. */
   synchronized double sumWork(String workerId) {
     double work = 0;
-    for (Part part : getParts(workerId)) {
-      work += part.work;
+    for (Load load : getLoads(workerId)) {
+      work += load.work;
     }
     return work;
   }
@@ -114,7 +114,7 @@ final class ReducerLoads {
   }
 
   @GuardedBy("this")
-  private List<Part> getParts(String workerId) {
-    return partsByWorker.computeIfAbsent(workerId, _ -> new ArrayList<>());
+  private List<Load> getLoads(String workerId) {
+    return loadsByWorker.computeIfAbsent(workerId, _ -> new ArrayList<>());
   }
 }

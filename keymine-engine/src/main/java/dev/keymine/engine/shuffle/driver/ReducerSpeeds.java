@@ -68,19 +68,22 @@ public final class ReducerSpeeds {
         computeOutlierNanos(wave.stream().mapToLong(Measurement::elapsedNanos).toArray());
     updateSelected(
         wave,
-        part -> part.elapsedNanos > outlierNanos || getSpeed(part.workerId) * OUTLIER_FACTOR < 1);
+        measurement ->
+            measurement.elapsedNanos > outlierNanos
+                || getSpeed(measurement.workerId) * OUTLIER_FACTOR < 1);
   }
 
   private synchronized void updateSelected(List<Measurement> wave, Predicate<Measurement> filter) {
-    if (wave.size() < 2 || wave.stream().allMatch(part -> part.elapsedNanos < MIN_MEASURED_NANOS)) {
+    if (wave.size() < 2
+        || wave.stream().allMatch(measurement -> measurement.elapsedNanos < MIN_MEASURED_NANOS)) {
       return;
     }
     double medianSpeed = computeMedian(wave, Measurement::getSpeed);
-    double medianNanos = computeMedian(wave, part -> (double) part.elapsedNanos);
-    for (Measurement part : wave.stream().filter(filter).toList()) {
-      Estimate previous = estimates.getOrDefault(part.workerId, INITIAL_ESTIMATE);
-      double speed = part.getSpeed() / medianSpeed;
-      if (part.elapsedNanos <= medianNanos) {
+    double medianNanos = computeMedian(wave, measurement -> (double) measurement.elapsedNanos);
+    for (Measurement measurement : wave.stream().filter(filter).toList()) {
+      Estimate previous = estimates.getOrDefault(measurement.workerId, INITIAL_ESTIMATE);
+      double speed = measurement.getSpeed() / medianSpeed;
+      if (measurement.elapsedNanos <= medianNanos) {
         // A small part that was on time is dominated by fixed costs, and understates the speed.
         speed = Math.max(speed, Math.min(1, RECOVERY_FACTOR * previous.speed));
       }
@@ -89,7 +92,8 @@ public final class ReducerSpeeds {
           Math.min(error, previous.lastError) > CHANGE_FACTOR
               || Math.max(error, previous.lastError) < 1 / CHANGE_FACTOR;
       double weight = changed ? WEIGHT_AFTER_CHANGE : WEIGHT;
-      estimates.put(part.workerId, new Estimate(previous.speed * Math.pow(error, weight), error));
+      estimates.put(
+          measurement.workerId, new Estimate(previous.speed * Math.pow(error, weight), error));
     }
   }
 

@@ -2,11 +2,11 @@ package dev.keymine.engine.shuffle.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
-import dev.keymine.engine.shuffle.protocol.CodeSource;
 import dev.keymine.engine.shuffle.protocol.FrequentTuples;
 import dev.keymine.engine.shuffle.protocol.SampleRows;
-import dev.keymine.engine.shuffle.protocol.ShuffleKey;
-import dev.keymine.engine.shuffle.protocol.Witnesses;
+import dev.keymine.kernel.record.CodeSource;
+import dev.keymine.kernel.record.ShuffleKey;
+import dev.keymine.kernel.record.Witnesses;
 import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.Arrays;

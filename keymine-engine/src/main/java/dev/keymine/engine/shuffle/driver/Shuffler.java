@@ -3,10 +3,10 @@ package dev.keymine.engine.shuffle.driver;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.SendQueue;
-import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.RetainRows;
-import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.kernel.record.ShuffleKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,20 +32,20 @@ public final class Shuffler {
   /** The share of a worker's memory pool that one wave of one job may reserve. */
   private static final double WAVE_MEMORY_SHARE = 0.25;
 
-  /** The same for the concurrent shuffles of all lanes together. */
-  private static final double LANES_MEMORY_SHARE = 0.6;
+  /** The same for the concurrent shuffles of all slots together. */
+  private static final double SLOTS_MEMORY_SHARE = 0.6;
 
-  private static final int MIN_LANE_COUNT = 3;
-  private static final int MAX_LANE_COUNT = 8;
+  private static final int MIN_SLOT_COUNT = 3;
+  private static final int MAX_SLOT_COUNT = 8;
 
   /** One region of a table that fits a single worker keeps about this many threads busy. */
-  private static final int THREADS_PER_LANE = 4;
+  private static final int THREADS_PER_SLOT = 4;
 
   /** A wave that gives no reducer more than this share of its capacity is small. */
   private static final double SMALL_WAVE_SHARE = 0.25;
 
-  /** The smallest memory pool that has room for the rounds of extra lanes. */
-  private static final long MIN_EXTRA_LANE_MEMORY_BYTES = 1L << 30;
+  /** The smallest memory pool that has room for the rounds of extra slots. */
+  private static final long MIN_EXTRA_SLOT_MEMORY_BYTES = 1L << 30;
 
   private static final double SEQUENTIAL_WAVE_MEMORY_SHARE = 0.4;
 
@@ -95,10 +95,10 @@ public final class Shuffler {
   private final Runnable saveProgress;
   public final ReducerSpeeds speeds;
 
-  /** From 1 for a lane, and 0 otherwise. */
-  private final int laneIndex;
+  /** From 1 for a slot, and 0 otherwise. */
+  private final int slotIndex;
 
-  private final int laneCount;
+  private final int slotCount;
 
   private final ReducerLoads loads;
   private final double workExponent;
@@ -106,7 +106,7 @@ public final class Shuffler {
   /** By worker, the bytes of the encoding and the estimated bytes of all waves so far. */
   private final Map<String, Double> assignedBytes;
 
-  /** Shared by all lanes. */
+  /** Shared by all slots. */
   private final AtomicInteger minReducerCount;
 
   private volatile boolean reducesLocally;
@@ -118,15 +118,15 @@ public final class Shuffler {
     speeds = new ReducerSpeeds();
     assignedBytes = new ConcurrentHashMap<>();
     minReducerCount = new AtomicInteger(1);
-    // The scheduler alone limits the waves outside lanes.
+    // The scheduler alone limits the waves outside slots.
     loads = new ReducerLoads(1, Double.POSITIVE_INFINITY);
     workExponent = 1;
-    laneIndex = 0;
-    laneCount = 0;
+    slotIndex = 0;
+    slotCount = 0;
   }
 
   private Shuffler(
-      Shuffler parent, int laneIndex, int laneCount, ReducerLoads loads, double workExponent) {
+      Shuffler parent, int slotIndex, int slotCount, ReducerLoads loads, double workExponent) {
     session = parent.session;
     speeds = parent.speeds;
     assignedBytes = parent.assignedBytes;
@@ -134,50 +134,50 @@ public final class Shuffler {
     this.loads = loads;
     this.workExponent = workExponent;
     saveProgress = () -> {};
-    this.laneIndex = laneIndex;
-    this.laneCount = laneCount;
+    this.slotIndex = slotIndex;
+    this.slotCount = slotCount;
   }
 
   /**
-   * Returns shufflers that share the memory of this one, each for a thread of its own. A lane has
-   * one wave at a time, and saves no progress.
+   * Returns shufflers that share the memory of this one, each for a thread of its own. Such a
+   * <em>slot</em> has one wave at a time, and saves no progress.
    */
-  public List<Shuffler> createLanes() {
-    return createLanes(MIN_LANE_COUNT, /* exponent= */ 1);
+  public List<Shuffler> createSlots() {
+    return createSlots(MIN_SLOT_COUNT, /* exponent= */ 1);
   }
 
   /**
-   * The same, with extra lanes if memory allows. They hide the latency of small waves, and use the
+   * The same, with extra slots if memory allows. They hide the latency of small waves, and use the
    * reducers that have finished their part of a large one.
    */
-  public List<Shuffler> createExtraLanes() {
-    return createLanes(countExtraLanes(), /* exponent= */ 1);
+  public List<Shuffler> createExtraSlots() {
+    return createSlots(countExtraSlots(), /* exponent= */ 1);
   }
 
   /** The same, for reducers that search regions, whose work grows faster than a group's rows. */
-  public List<Shuffler> createRegionLanes() {
-    return createLanes(countExtraLanes(), REGION_WORK_EXPONENT);
+  public List<Shuffler> createRegionSlots() {
+    return createSlots(countExtraSlots(), REGION_WORK_EXPONENT);
   }
 
-  private int countExtraLanes() {
-    return session.workers.getMinMemoryBytes() >= MIN_EXTRA_LANE_MEMORY_BYTES
-        ? 2 * MIN_LANE_COUNT
-        : MIN_LANE_COUNT;
+  private int countExtraSlots() {
+    return session.workers.getMinMemoryBytes() >= MIN_EXTRA_SLOT_MEMORY_BYTES
+        ? 2 * MIN_SLOT_COUNT
+        : MIN_SLOT_COUNT;
   }
 
-  private List<Shuffler> createLanes(int minCount, double exponent) {
+  private List<Shuffler> createSlots(int minCount, double exponent) {
     int threadCount =
         session.workers.listReducerIds().size() > 1 ? 0 : session.workers.getMaxThreadCount();
-    int count = Math.clamp(threadCount / THREADS_PER_LANE, MIN_LANE_COUNT, MAX_LANE_COUNT);
-    ReducerLoads laneLoads =
-        new ReducerLoads(count, computeCapacityBytes(LANES_MEMORY_SHARE / count));
+    int count = Math.clamp(threadCount / THREADS_PER_SLOT, MIN_SLOT_COUNT, MAX_SLOT_COUNT);
+    ReducerLoads slotLoads =
+        new ReducerLoads(count, computeCapacityBytes(SLOTS_MEMORY_SHARE / count));
     return IntStream.rangeClosed(1, canOverlapWaves() ? Math.max(count, minCount) : 1)
-        .mapToObj(index -> new Shuffler(this, index, count, laneLoads, exponent))
+        .mapToObj(index -> new Shuffler(this, index, count, slotLoads, exponent))
         .toList();
   }
 
-  public int getLaneIndex() {
-    return laneIndex;
+  public int getSlotIndex() {
+    return slotIndex;
   }
 
   /** Returns the most record bytes that a reducer holds at once. */
@@ -189,7 +189,7 @@ public final class Shuffler {
     double share =
         !canOverlapWaves()
             ? SEQUENTIAL_WAVE_MEMORY_SHARE
-            : laneIndex > 0 ? LANES_MEMORY_SHARE / laneCount : WAVE_MEMORY_SHARE;
+            : slotIndex > 0 ? SLOTS_MEMORY_SHARE / slotCount : WAVE_MEMORY_SHARE;
     return computeCapacityBytes(share);
   }
 
@@ -220,13 +220,13 @@ public final class Shuffler {
     shuffleRows(
         new ShufflePlan(List.of(stream), new double[] {tableBytes}, 1),
         wave -> {
-          wave.callAllReducers(part ->
+          wave.callAllReducers(reducer ->
               new RetainRows(
                   session.tag,
                   session.table.getEncoding().id(),
-                  part.getInput(0),
-                  part.getRecordCount(0)));
-          session.table.holders.assignRetainedRows(wave.getPart(0).getWorkerId());
+                  reducer.getInput(0),
+                  reducer.getRecordCount(0)));
+          session.table.holders.assignRetainedRows(wave.getReducerInput(0).getWorkerId());
         });
     session.statistics.addCount("retained_tables", 1);
   }
@@ -264,7 +264,7 @@ public final class Shuffler {
         plan,
         ShufflePlan::isEmpty,
         (remainder, capacityBytes) -> startWave(remainder, capacityBytes, reduce),
-        laneIndex == 0 ? 2 : 1);
+        slotIndex == 0 ? 2 : 1);
   }
 
   /** Runs one shuffle of any kind, with at most {@code maxOpenCount} waves at once. */
@@ -325,9 +325,9 @@ public final class Shuffler {
     }
     session.log.logDetail(() -> {
       LongSummaryStatistics reducerMillis = wave.summarizeReducerMillis();
-      return "wave lane=%d send_ms=%d streams=%d records=%d reducers=%d wait_ms=%d reduce_ms=%d reducer_mean_ms=%.0f reducer_max_ms=%d"
+      return "wave slot=%d send_ms=%d streams=%d records=%d reducers=%d wait_ms=%d reduce_ms=%d reducer_mean_ms=%.0f reducer_max_ms=%d"
           .formatted(
-              laneIndex,
+              slotIndex,
               wave.getSendMillis(),
               streamCount,
               IntStream.range(0, wave.getReducerCount()).mapToLong(wave::countRecords).sum(),
@@ -369,7 +369,7 @@ public final class Shuffler {
     }
     SendQueue.Ticket ticket =
         isLarge(plan) ? session.stages.sendQueue.enqueueStage() : SendQueue.Ticket.UNQUEUED;
-    return new Wave(session, plan, assignment, ticket, laneIndex, loads);
+    return new Wave(session, plan, assignment, ticket, slotIndex, loads);
   }
 
   /** Records that a wave will send about {@code bytes} to {@code workerId}. */
@@ -388,7 +388,7 @@ public final class Shuffler {
    */
   public List<String> chooseReducers(int count, Set<String> preferredIds) {
     List<String> ids = new ArrayList<>(listReducerPool(count));
-    // Other lanes change both while this one sorts.
+    // Other slots change both while this one sorts.
     Map<String, Double> bytesById = new HashMap<>();
     Set<String> slowIds = new HashSet<>();
     for (String id : ids) {

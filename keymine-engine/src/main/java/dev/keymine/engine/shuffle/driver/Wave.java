@@ -41,26 +41,26 @@ public final class Wave implements AutoCloseable {
   private final ClusterSession session;
   private final ShufflePlan plan;
   private final WaveAssignment assignment;
-  private final int laneIndex;
+  private final int slotIndex;
   private final long startNanos = System.nanoTime();
   private volatile long sendNanos;
   private final BackgroundTask<Delivery> delivery;
   private final Queue<Delivery> openDeliveries = new ConcurrentLinkedQueue<>();
 
-  /** By reducer index, the parts whose backup has won. */
-  private final Map<Integer, Part> movedParts = new ConcurrentHashMap<>();
+  /** By reducer index, the inputs whose backup has won. */
+  private final Map<Integer, ReducerInput> movedInputs = new ConcurrentHashMap<>();
 
   private final AtomicLongArray elapsedNanos;
   private final ReducerLoads loads;
 
   /** By reducer index, and then those of backups. */
-  private final List<ReducerLoads.Part> loadParts = new CopyOnWriteArrayList<>();
+  private final List<ReducerLoads.Load> reducerLoads = new CopyOnWriteArrayList<>();
 
   /** By worker id, the compute time of the reducers whose rows were released early. */
   private final Map<String, Long> releasedNanos = new ConcurrentHashMap<>();
 
   /** The rows of one of the wave's reducers, on the worker that holds them now. */
-  public record Part(List<StreamPlan> streams, Delivery delivery, int indexInDelivery) {
+  public record ReducerInput(List<StreamPlan> streams, Delivery delivery, int indexInDelivery) {
     public String getWorkerId() {
       return delivery.reducerIds().get(indexInDelivery);
     }
@@ -87,18 +87,18 @@ public final class Wave implements AutoCloseable {
       ShufflePlan plan,
       WaveAssignment assignment,
       SendQueue.Ticket ticket,
-      int laneIndex,
+      int slotIndex,
       ReducerLoads loads) {
     this.loads = loads;
-    loadParts.addAll(
+    reducerLoads.addAll(
         IntStream.range(0, assignment.reducerIds().size())
             .mapToObj(i ->
-                loads.addPart(
+                loads.addLoad(
                     assignment.reducerIds().get(i),
                     assignment.reducerBytes()[i],
                     assignment.reducerWork()[i]))
             .toList());
-    this.laneIndex = laneIndex;
+    this.slotIndex = slotIndex;
     this.session = session;
     this.plan = plan;
     this.assignment = assignment;
@@ -115,8 +115,8 @@ public final class Wave implements AutoCloseable {
   }
 
   /** Returns a number that no concurrently reduced wave of the job has. */
-  public int getLaneIndex() {
-    return laneIndex;
+  public int getSlotIndex() {
+    return slotIndex;
   }
 
   double getMaxBytes() {
@@ -147,27 +147,27 @@ public final class Wave implements AutoCloseable {
     return delivery.awaitResult().receipts();
   }
 
-  public Part getPart(int reducerIndex) {
-    return movedParts.getOrDefault(
-        reducerIndex, new Part(plan.streams(), delivery.awaitResult(), reducerIndex));
+  public ReducerInput getReducerInput(int reducerIndex) {
+    return movedInputs.getOrDefault(
+        reducerIndex, new ReducerInput(plan.streams(), delivery.awaitResult(), reducerIndex));
   }
 
-  public <R> List<R> callAllReducers(Function<Part, Request<R>> createRequest) {
+  public <R> List<R> callAllReducers(Function<ReducerInput, Request<R>> createRequest) {
     return callReducers(
         IntStream.range(0, getReducerCount()).boxed().toList(),
-        (_, part) -> createRequest.apply(part));
+        (_, input) -> createRequest.apply(input));
   }
 
   /** Sends each of some reducers a request about its rows, and returns the replies in order. */
   public <R> List<R> callReducers(
-      List<Integer> reducerIndexes, BiFunction<Integer, Part, Request<R>> createRequest) {
+      List<Integer> reducerIndexes, BiFunction<Integer, ReducerInput, Request<R>> createRequest) {
     return callReducers(reducerIndexes, createRequest, _ -> false);
   }
 
   /** The same; after a reply that {@code isLast} accepts, the reducer's rows may be released. */
   public <R> List<R> callReducers(
       List<Integer> reducerIndexes,
-      BiFunction<Integer, Part, Request<R>> createRequest,
+      BiFunction<Integer, ReducerInput, Request<R>> createRequest,
       Predicate<R> isLast) {
     double medianWork =
         reducerIndexes.stream()
@@ -176,14 +176,14 @@ public final class Wave implements AutoCloseable {
             .skip(reducerIndexes.size() / 2)
             .findFirst()
             .orElse(0);
-    List<Part> parts = reducerIndexes.stream().map(this::getPart).toList();
-    List<String> workerIds = parts.stream().map(Part::getWorkerId).toList();
-    BiFunction<Integer, Part, R> call =
-        (i, part) ->
+    List<ReducerInput> inputs = reducerIndexes.stream().map(this::getReducerInput).toList();
+    List<String> workerIds = inputs.stream().map(ReducerInput::getWorkerId).toList();
+    BiFunction<Integer, ReducerInput, R> call =
+        (i, input) ->
             session
                 .client
                 .getTransport()
-                .call(part.getWorkerId(), createRequest.apply(reducerIndexes.get(i), part));
+                .call(input.getWorkerId(), createRequest.apply(reducerIndexes.get(i), input));
     List<R> replies = new ArrayList<>();
     for (StageRunner.TimedReply<R> timed :
         session.stages.runReducers(
@@ -191,7 +191,10 @@ public final class Wave implements AutoCloseable {
             i -> {
               R reply =
                   callWithFailover(
-                      reducerIndexes.get(i), parts.get(i), workerIds, part -> call.apply(i, part));
+                      reducerIndexes.get(i),
+                      inputs.get(i),
+                      workerIds,
+                      input -> call.apply(i, input));
               if (isLast.test(reply)) {
                 releaseRows(reducerIndexes.get(i));
               }
@@ -204,7 +207,7 @@ public final class Wave implements AutoCloseable {
                     ErrorCode.MEMORY_EXHAUSTED,
                     "The waves on " + workerId + " leave no memory for a backup");
               }
-              return callBackup(reducerIndexes.get(i), workerId, part -> call.apply(i, part));
+              return callBackup(reducerIndexes.get(i), workerId, input -> call.apply(i, input));
             })) {
       elapsedNanos.addAndGet(reducerIndexes.get(replies.size()), timed.elapsedNanos());
       replies.add(timed.reply());
@@ -245,7 +248,7 @@ public final class Wave implements AutoCloseable {
       String workerId = delivered.reducerIds().get(index);
       // A reducer that lost against its backup has not done all of its work.
       long nanos =
-          movedParts.containsKey(index)
+          movedInputs.containsKey(index)
               ? elapsedNanos.get(index)
               : computeNanos.getOrDefault(workerId, elapsedNanos.get(index));
       long linkNanos = receiveNanos[index] > outlierNanos ? receiveNanos[index] : 0;
@@ -264,13 +267,13 @@ public final class Wave implements AutoCloseable {
   @Override
   public void close() {
     delivery.close();
-    loadParts.forEach(ReducerLoads.Part::release);
+    reducerLoads.forEach(ReducerLoads.Load::release);
     for (Delivery open = openDeliveries.poll(); open != null; open = openDeliveries.poll()) {
       open.lease().close();
     }
   }
 
-  /** Gives the memory of a reducer that has finished a long wave to the waves of other lanes. */
+  /** Gives the memory of a reducer that has finished a long wave to the waves of other slots. */
   private void releaseRows(int reducerIndex) {
     long minNanos =
         Math.min(ReducerSpeeds.MIN_MEASURED_NANOS, session.config.stragglerMargin().toNanos());
@@ -283,7 +286,7 @@ public final class Wave implements AutoCloseable {
       releasedNanos.put(workerId, computeNanos);
       session.client.notifyWorker(
           workerId, new CloseExchange(session.tag, delivery.awaitResult().lease().waveId));
-      loadParts.get(reducerIndex).release();
+      reducerLoads.get(reducerIndex).release();
       session.statistics.addCount("released_parts", 1);
     }
   }
@@ -303,10 +306,13 @@ public final class Wave implements AutoCloseable {
    * of the others is kept. If that fails too, the caller repeats the wave.
    */
   private <R> R callWithFailover(
-      int reducerIndex, Part part, List<String> workerIds, Function<Part, R> call) {
+      int reducerIndex,
+      ReducerInput input,
+      List<String> workerIds,
+      Function<ReducerInput, R> call) {
     long callNanos = System.nanoTime();
     try {
-      return call.apply(part);
+      return call.apply(input);
     } catch (KeymineException failure) {
       if (failure.getCode() != ErrorCode.UNAVAILABLE
           || System.nanoTime() - callNanos < session.config.stragglerMargin().toNanos()) {
@@ -314,14 +320,14 @@ public final class Wave implements AutoCloseable {
       }
       List<String> otherIds = new ArrayList<>(session.workers.listReducerIds());
       otherIds.retainAll(Set.copyOf(workerIds));
-      otherIds.remove(part.getWorkerId());
+      otherIds.remove(input.getWorkerId());
       if (otherIds.isEmpty()) {
         throw failure;
       }
       try {
         session.table.reassignLostRows();
-        // The lanes lose the reducer together, and one worker could not hold all their rows.
-        Collections.rotate(otherIds, laneIndex);
+        // The slots lose the reducer together, and one worker could not hold all their rows.
+        Collections.rotate(otherIds, slotIndex);
         double bytes = assignment.reducerBytes()[reducerIndex];
         String backupId =
             otherIds.stream()
@@ -332,25 +338,25 @@ public final class Wave implements AutoCloseable {
         session.statistics.addCount("reducer_failovers", 1);
         return reply;
       } catch (RuntimeException e) {
-        session.log.logDetail(() -> "the failover of " + part.getWorkerId() + " failed: " + e);
+        session.log.logDetail(() -> "the failover of " + input.getWorkerId() + " failed: " + e);
         throw failure;
       }
     }
   }
 
-  private <R> R callBackup(int reducerIndex, String workerId, Function<Part, R> call) {
+  private <R> R callBackup(int reducerIndex, String workerId, Function<ReducerInput, R> call) {
     double bytes = assignment.reducerBytes()[reducerIndex];
 
-    loadParts.add(loads.addPart(workerId, bytes, assignment.reducerWork()[reducerIndex]));
+    reducerLoads.add(loads.addLoad(workerId, bytes, assignment.reducerWork()[reducerIndex]));
     Delivery copy =
         deliverRows(assignment.moveBuckets(reducerIndex, workerId), SendQueue.Ticket.UNQUEUED);
     if (copy.receipts().stream().anyMatch(SendRows.StreamReceipt::truncated)) {
       throw new KeymineException(
           ErrorCode.STATE_LOST, "The backup's rows with conflicting fingerprints are truncated");
     }
-    Part backup = new Part(plan.streams(), copy, 0);
+    ReducerInput backup = new ReducerInput(plan.streams(), copy, 0);
     R reply = call.apply(backup);
-    movedParts.put(reducerIndex, backup);
+    movedInputs.put(reducerIndex, backup);
     return reply;
   }
 

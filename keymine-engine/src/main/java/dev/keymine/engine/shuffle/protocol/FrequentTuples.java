@@ -1,5 +1,7 @@
 package dev.keymine.engine.shuffle.protocol;
 
+import dev.keymine.kernel.record.CodeSource;
+import dev.keymine.kernel.record.ShuffleKey;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 

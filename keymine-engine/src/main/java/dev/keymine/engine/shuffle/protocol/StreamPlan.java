@@ -1,5 +1,7 @@
 package dev.keymine.engine.shuffle.protocol;
 
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.kernel.record.ShuffleKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

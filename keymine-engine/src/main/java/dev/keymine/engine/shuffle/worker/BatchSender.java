@@ -25,9 +25,9 @@ import java.util.stream.IntStream;
 public record BatchSender(WorkerContext context, SendRows request) {
 
   private static final long BLOCK_BYTES = 192 << 10;
-  private static final int FLIGHT_COUNT = 2;
+  private static final int IN_FLIGHT_BATCH_COUNT = 2;
 
-  /** The lanes of one sender reserve at most this fraction of the memory pool. */
+  /** The threads of one sender reserve at most this fraction of the memory pool. */
   private static final long POOL_DIVISOR = 12;
 
   /**
@@ -38,19 +38,25 @@ public record BatchSender(WorkerContext context, SendRows request) {
     Compute compute = context.getCompute(request.tag());
     int reducerCount = request.reducerIds().size();
     long attemptId = ThreadLocalRandom.current().nextLong();
-    long laneBytes = context.memory().getCapacityBytes() / POOL_DIVISOR / compute.getThreadCount();
-    long flightBytes = Math.min(laneBytes / (FLIGHT_COUNT + 1), BLOCK_BYTES * reducerCount);
-    List<BlockWindow> windows = new ArrayList<>();
+    long threadBytes =
+        context.memory().getCapacityBytes() / POOL_DIVISOR / compute.getThreadCount();
+    long flushBytes =
+        Math.min(threadBytes / (IN_FLIGHT_BATCH_COUNT + 1), BLOCK_BYTES * reducerCount);
+    List<SendWindow> windows = new ArrayList<>();
     while (windows.size() < Math.min(compute.getThreadCount(), batches.size())) {
       windows.add(
-          new BlockWindow(
-              context.transport(), request, attemptId, flightBytes, FLIGHT_COUNT * flightBytes));
+          new SendWindow(
+              context.transport(),
+              request,
+              attemptId,
+              flushBytes,
+              IN_FLIGHT_BATCH_COUNT * flushBytes));
     }
     AtomicInteger nextIndex = new AtomicInteger();
     AtomicLongArray sentBytes = new AtomicLongArray(reducerCount);
     String failedReducerId = null;
     try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
-      memory.reserve(windows.size() * (FLIGHT_COUNT + 1L) * flightBytes);
+      memory.reserve(windows.size() * (IN_FLIGHT_BATCH_COUNT + 1L) * flushBytes);
       Futures.runForEach(
           windows,
           compute.getThreadCount(),

@@ -1,7 +1,7 @@
 package dev.keymine.engine.shuffle.worker;
 
-import dev.keymine.engine.shuffle.protocol.RecordLayout;
-import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.rpc.ByteSlice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

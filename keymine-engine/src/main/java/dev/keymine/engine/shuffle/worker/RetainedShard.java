@@ -1,11 +1,11 @@
 package dev.keymine.engine.shuffle.worker;
 
+import dev.keymine.common.Memory;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.runtime.JobRegistry;
-import dev.keymine.engine.runtime.Memory;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.RetainRows;
+import dev.keymine.kernel.record.RecordLayout;
 import org.jspecify.annotations.Nullable;
 
 /** The records of {@link RetainRows}, read by column. */

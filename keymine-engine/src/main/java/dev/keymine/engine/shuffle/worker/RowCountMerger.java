@@ -1,7 +1,7 @@
 package dev.keymine.engine.shuffle.worker;
 
 import dev.keymine.common.Hashes;
-import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.kernel.record.RecordLayout;
 
 /** Merges the equal records of one chunk, and writes their number into the row count field. */
 final class RowCountMerger {

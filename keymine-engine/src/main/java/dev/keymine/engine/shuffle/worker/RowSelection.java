@@ -2,8 +2,8 @@ package dev.keymine.engine.shuffle.worker;
 
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
-import dev.keymine.engine.shuffle.protocol.CodeSource;
-import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.kernel.record.CodeSource;
+import dev.keymine.kernel.record.ShuffleKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;

@@ -3,14 +3,14 @@ package dev.keymine.engine.shuffle.worker;
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.common.Memory;
 import dev.keymine.engine.encoding.Chunk;
-import dev.keymine.engine.runtime.Memory;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.FrequentTuples;
 import dev.keymine.engine.shuffle.protocol.SendRows;
-import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.rpc.ByteSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One execution of {@link SendRows}. Each lane packs a batch on a compute thread while its previous
- * batches are in the network.
+ * One execution of {@link SendRows}. Each sender thread packs a batch on a compute thread while its
+ * previous batches are in the network.
  */
 final class RowSender {
   private static final long MIN_BATCH_BYTES = 64 << 10;
@@ -36,17 +36,21 @@ final class RowSender {
   /** A message costs as much CPU time as about 30 KB of its payload. */
   private static final long BLOCK_BYTES = 192 << 10;
 
-  /** The unacknowledged bytes of all lanes, which bridge a reducer's garbage collection. */
+  /** The unacknowledged bytes of all threads, which bridge a reducer's garbage collection. */
   private static final long WINDOW_BYTES = 128 << 20;
 
-  /** With a single flight in the network, a lane would wait for each slowest round trip. */
-  private static final int MIN_FLIGHT_COUNT = 2;
+  /** With a single batch in the network, a thread would wait for each slowest round trip. */
+  private static final int MIN_IN_FLIGHT_BATCH_COUNT = 2;
 
-  /** The lanes of one sender take this fraction of the memory pool, unless the fewest exceed it. */
+  /**
+   * The threads of one sender take this fraction of the memory pool, unless the fewest exceed it.
+   */
   private static final long POOL_DIVISOR = 12;
 
-  /** A small pool reduces the lanes to no fewer than this, so that packing and sending overlap. */
-  private static final int MIN_LANE_COUNT = 2;
+  /**
+   * A small pool reduces the threads to no fewer than this, so that packing and sending overlap.
+   */
+  private static final int MIN_THREAD_COUNT = 2;
 
   /** A batch is in the record buffer, which doubles, and in a flushed copy. */
   private static final int BATCH_COPY_COUNT = 3;
@@ -65,7 +69,7 @@ final class RowSender {
   private final AtomicInteger nextSequence = new AtomicInteger();
   private final long chunkBufferBytes;
   private final long batchBytes;
-  private final long flightBytes;
+  private final long flushBytes;
   private final long windowBytes;
   private final boolean wholeTable;
 
@@ -113,17 +117,17 @@ final class RowSender {
     chunkBufferBytes = estimateChunkBufferBytes();
     long budgetBytes = getShareBytes() / compute.getThreadCount() - chunkBufferBytes;
     int reducerCount = request.reducerIds().size();
-    flightBytes =
+    flushBytes =
         Math.max(
             MIN_BATCH_BYTES,
             Math.min(budgetBytes / (BATCH_COPY_COUNT + 1), BLOCK_BYTES * reducerCount));
-    batchBytes = Math.min(flightBytes, BLOCK_BYTES + SLICE_BYTES * reducerCount);
+    batchBytes = Math.min(flushBytes, BLOCK_BYTES + SLICE_BYTES * reducerCount);
     windowBytes =
         Math.clamp(
             budgetBytes - getUnsentBytes(),
-            flightBytes,
+            flushBytes,
             Math.max(
-                MIN_FLIGHT_COUNT * (flightBytes + batchBytes),
+                MIN_IN_FLIGHT_BATCH_COUNT * (flushBytes + batchBytes),
                 WINDOW_BYTES / compute.getThreadCount()));
     boolean allBuckets = true;
     for (short reducer : request.reducerByBucket()) {
@@ -138,29 +142,29 @@ final class RowSender {
     for (StreamState stream : streams) {
       totalBytes += rowCount * stream.plan.layout().getWordCount() * Long.BYTES;
     }
-    long laneBytes = Math.min(getUnsentBytes() + windowBytes, BATCH_COPY_COUNT * totalBytes);
-    int laneCount = countLanes(laneBytes + chunkBufferBytes);
-    // A pool whose share is below the chunk buffers of the fewest lanes must still be able to send.
+    long threadBytes = Math.min(getUnsentBytes() + windowBytes, BATCH_COPY_COUNT * totalBytes);
+    int senderThreadCount = countSenderThreads(threadBytes + chunkBufferBytes);
+    // A pool whose share is below the chunk buffers of the fewest threads must still be able to
+    // send.
     long reservedBytes =
         Math.max(
-            laneCount * laneBytes,
-            Math.min(laneCount * (laneBytes + chunkBufferBytes), getShareBytes()));
+            senderThreadCount * threadBytes,
+            Math.min(senderThreadCount * (threadBytes + chunkBufferBytes), getShareBytes()));
     Memory memory = context.getMemory(request.tag());
-    List<BlockWindow> windows = new ArrayList<>();
-    for (int lane = 0; lane < laneCount; lane++) {
-      windows.add(
-          new BlockWindow(context.transport(), request, attemptId, flightBytes, windowBytes));
+    List<SendWindow> windows = new ArrayList<>();
+    for (int threadIndex = 0; threadIndex < senderThreadCount; threadIndex++) {
+      windows.add(new SendWindow(context.transport(), request, attemptId, flushBytes, windowBytes));
     }
     String failedReducerId = null;
     long startNanos = System.nanoTime();
     memory.reserve(reservedBytes);
     try {
       Futures.runForEach(
-          IntStream.range(0, laneCount).boxed().toList(),
-          laneCount,
-          lane -> runLane(lane, windows.get(lane)));
+          IntStream.range(0, senderThreadCount).boxed().toList(),
+          senderThreadCount,
+          threadIndex -> runSenderThread(threadIndex, windows.get(threadIndex)));
     } catch (KeymineException e) {
-      for (BlockWindow window : windows) {
+      for (SendWindow window : windows) {
         failedReducerId = failedReducerId == null ? window.failedReducerId : failedReducerId;
       }
       if (failedReducerId == null) {
@@ -185,7 +189,7 @@ final class RowSender {
   }
 
   /**
-   * Returns the size of a lane's selection, and of the records by which a chunk exceeds a batch.
+   * Returns the size of a thread's selection, and of the records by which a chunk exceeds a batch.
    */
   private long estimateChunkBufferBytes() {
     long maxRowCount = 0;
@@ -199,23 +203,23 @@ final class RowSender {
     return maxRowCount * (RowSelection.BYTES_PER_ROW + maxWordCount * Long.BYTES + Short.BYTES);
   }
 
-  private int countLanes(long bytesPerLane) {
-    long fittingCount = Math.max(MIN_LANE_COUNT, getShareBytes() / Math.max(1, bytesPerLane));
+  private int countSenderThreads(long bytesPerThread) {
+    long fittingCount = Math.max(MIN_THREAD_COUNT, getShareBytes() / Math.max(1, bytesPerThread));
     return (int)
         Math.min(fittingCount, Math.min(compute.getThreadCount(), chunks.size() * streams.size()));
   }
 
-  /** Returns the most bytes of one lane that are not in the network yet. */
+  /** Returns the most bytes of one thread that are not in the network yet. */
   private long getUnsentBytes() {
-    return (BATCH_COPY_COUNT - 1) * batchBytes + flightBytes;
+    return (BATCH_COPY_COUNT - 1) * batchBytes + flushBytes;
   }
 
   /** One slow reducer delays the blocks of all, so only the stalls tell which one it is. */
-  private long[] estimateReceiveNanos(List<BlockWindow> windows, long elapsedNanos) {
+  private long[] estimateReceiveNanos(List<SendWindow> windows, long elapsedNanos) {
     long[] nanos = new long[request.reducerIds().size()];
     long maxStallNanos = 0;
     for (int reducer = 0; reducer < nanos.length; reducer++) {
-      for (BlockWindow window : windows) {
+      for (SendWindow window : windows) {
         nanos[reducer] += window.stallNanos[reducer] / windows.size();
       }
       maxStallNanos = Math.max(maxStallNanos, nanos[reducer]);
@@ -226,12 +230,12 @@ final class RowSender {
     return nanos;
   }
 
-  private void runLane(int laneIndex, BlockWindow window) {
+  private void runSenderThread(int threadIndex, SendWindow window) {
     RowSelection selection = new RowSelection(chunks);
     for (int i = 0; i < streams.size(); i++) {
-      // Lanes start on different streams, so that fewer of them buffer each stream.
+      // Threads start on different streams, so that fewer of them buffer each stream.
       int streamIndex =
-          (i + laneIndex * streams.size() / compute.getThreadCount()) % streams.size();
+          (i + threadIndex * streams.size() / compute.getThreadCount()) % streams.size();
       StreamState stream = streams.get(streamIndex);
       if (!stream.hasChunks()) {
         continue;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.incremental.protocol.RowRequests;
-import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.kernel.record.RecordLayout;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

@@ -16,9 +16,9 @@ class ReducerLoadsTest {
   @Test
   void admitsAWaveWithoutTheStragglerOnceMostReducersHaveMemory() {
     ReducerLoads loads = new ReducerLoads(1, 100);
-    List<ReducerLoads.Part> parts =
-        WORKER_IDS.stream().map(id -> loads.addPart(id, 100, 100)).toList();
-    parts.subList(0, 2).forEach(ReducerLoads.Part::release);
+    List<ReducerLoads.Load> parts =
+        WORKER_IDS.stream().map(id -> loads.addLoad(id, 100, 100)).toList();
+    parts.subList(0, 2).forEach(ReducerLoads.Load::release);
     assertThat(
             Deadlines.runWithin(
                 Duration.ofMillis(50), () -> loads.awaitAvailableWorkers(WORKER_IDS, 4, 100)))

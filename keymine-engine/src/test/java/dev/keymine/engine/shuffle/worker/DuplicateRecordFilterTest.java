@@ -3,9 +3,9 @@ package dev.keymine.engine.shuffle.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.SequentialCompute;
-import dev.keymine.engine.shuffle.protocol.RecordLayout;
-import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.kernel.record.ShuffleKey;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 

@@ -11,10 +11,10 @@ import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.SendRows;
-import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
@@ -30,7 +30,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The buffers of a sender's lanes are reserved, and do not grow with the thread count. */
+/** The buffers of a sender's threads are reserved, and do not grow with the thread count. */
 class RowSenderTest {
   private static final int THREAD_COUNT = 32;
   private static final int CHUNK_COUNT = 64;
@@ -41,7 +41,7 @@ class RowSenderTest {
   @AutoClose private final ComputePool computePool = new ComputePool(THREAD_COUNT);
 
   @Test
-  void keepsTheLanesOfManyThreadsWithinTheirShareOfASmallPool() throws IOException {
+  void keepsTheThreadsOfManyThreadsWithinTheirShareOfASmallPool() throws IOException {
     MemoryPool memory = new MemoryPool(POOL_BYTES);
     WorkerContext context =
         new WorkerContext(
@@ -93,7 +93,7 @@ class RowSenderTest {
   }
 
   private static final class ConstantShard implements EncodedShard {
-    /** The identity of the array of each lane that has read a chunk. */
+    /** The identity of the array of each thread that has read a chunk. */
     final Set<Object> codeBuffers = ConcurrentHashMap.newKeySet();
 
     @Override

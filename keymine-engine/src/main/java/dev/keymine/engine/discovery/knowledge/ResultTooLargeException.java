@@ -1,6 +1,0 @@
-package dev.keymine.engine.discovery.knowledge;
-
-/** Thrown when the agree sets or the items outgrow the driver's memory. */
-public final class ResultTooLargeException extends RuntimeException {
-  private static final long serialVersionUID = 1L;
-}

@@ -1,2 +1,0 @@
-/** The driver's search by regions: it chooses the wide shuffles, and runs them side by side. */
-package dev.keymine.engine.discovery.regions;

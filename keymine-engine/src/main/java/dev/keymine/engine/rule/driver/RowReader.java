@@ -1,0 +1,246 @@
+package dev.keymine.engine.rule.driver;
+
+import dev.keymine.api.result.Explanation;
+import dev.keymine.api.result.ViolationFile;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.job.ShardLostException;
+import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.shuffle.protocol.FindRows;
+import dev.keymine.engine.snapshot.CountSkippedRows;
+import dev.keymine.engine.snapshot.ReadRow;
+import dev.keymine.rpc.Request;
+import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.DataType;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardFile;
+import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableSchema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the values of rows from the shard files. */
+final class RowReader {
+  private final ClusterSession session;
+
+  /** By shard index, the results of {@link CountSkippedRows}. */
+  private final Map<Integer, Long> skippedRowCounts = new ConcurrentHashMap<>();
+
+  RowReader(ClusterSession session) {
+    this.session = session;
+  }
+
+  /** Reads some rows, with one pass over each of their shards. */
+  Map<FindRows.RowId, Explanation.Row> describeRows(Collection<FindRows.RowId> rows) {
+    Map<Integer, SortedSet<Long>> rowIndexesByShard = new TreeMap<>();
+    rows.forEach(row ->
+        rowIndexesByShard
+            .computeIfAbsent(row.shardIndex(), _ -> new TreeSet<>())
+            .add(row.rowIndex()));
+    Map<FindRows.RowId, Explanation.Row> described = new ConcurrentHashMap<>();
+    loadSkippedRowCounts(rowIndexesByShard.keySet());
+    runReads(
+        List.copyOf(rowIndexesByShard.entrySet()),
+        shard -> describeShardRows(shard.getKey(), shard.getValue(), described));
+    return described;
+  }
+
+  /**
+   * Runs {@code read}, which calls {@link #readRows}, for each of {@code inputs} concurrently. The
+   * job is held while a shard has no readable copy, unless none can return.
+   */
+  <T> void runReads(List<T> inputs, Consumer<T> read) {
+    Set<Integer> pendingIndexes =
+        new ConcurrentSkipListSet<>(IntStream.range(0, inputs.size()).boxed().toList());
+    Optional<KeymineException> changedFile =
+        session.table.retryAttempt(() -> {
+          try {
+            Futures.runForEach(
+                List.copyOf(pendingIndexes),
+                session.context.config().getCallConcurrency(),
+                index -> {
+                  read.accept(inputs.get(index));
+                  pendingIndexes.remove(index);
+                });
+            return Optional.empty();
+          } catch (KeymineException e) {
+            if (e.getCause() instanceof ShardsUnreachableException unreachable) {
+              throw unreachable;
+            }
+            if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+              throw e;
+            }
+            return Optional.of(e);
+          }
+        });
+    if (changedFile.isPresent()) {
+      throw changedFile.get();
+    }
+  }
+
+  private void describeShardRows(
+      int shardIndex, SortedSet<Long> rowIndexSet, Map<FindRows.RowId, Explanation.Row> described) {
+    long[] rowIndexes = rowIndexSet.stream().mapToLong(Long::longValue).toArray();
+    List<TableColumn> columns = session.snapshot.schema().columns();
+    int[] columnIndexes =
+        IntStream.range(0, columns.size()).filter(i -> !columns.get(i).hasNestedValues()).toArray();
+    List<DataType> types =
+        Arrays.stream(columnIndexes).mapToObj(i -> ReadRow.getType(columns.get(i))).toList();
+    ReadRow.Result result = readRows(shardIndex, columnIndexes, rowIndexes, Long.MAX_VALUE);
+    List<byte[]> rows = result.rows();
+    long[] rowNumbers = computeRowNumbers(shardIndex, result);
+    Map<String, List<String>> structFields = session.snapshot.schema().findAmbiguousStructs();
+    for (int i = 0; i < rowIndexes.length; i++) {
+      Map<String, @Nullable String> values = new LinkedHashMap<>();
+      for (String value :
+          ViolationFile.formatValues(
+              types, ViolationFile.decodeValues(rows.get(i), types.size()))) {
+        values.put(columns.get(columnIndexes[values.size()]).name(), value);
+      }
+      described.put(
+          new FindRows.RowId(shardIndex, rowIndexes[i]),
+          new Explanation.Row(
+              getFileName(session.snapshot.shards().get(shardIndex)),
+              rowNumbers[i],
+              values,
+              structFields));
+    }
+  }
+
+  /**
+   * Returns the name that locates a row, together with its number. The ranges of a file share it.
+   */
+  static String getFileName(Shard shard) {
+    return shard.file() == null ? shard.id() : shard.file().getPath();
+  }
+
+  /**
+   * Counts the layout rows of the CSV ranges that precede {@code shardIndexes}, once for each
+   * range. Without {@code SKIP}, rows are omitted only at the end of a file.
+   */
+  void loadSkippedRowCounts(Collection<Integer> shardIndexes) {
+    TableSchema schema = session.snapshot.schema();
+    CsvDialect dialect = schema.csvDialect();
+    if (dialect == null || dialect.layoutRows() != CsvDialect.LayoutRows.SKIP) {
+      return;
+    }
+    runReads(
+        shardIndexes.stream()
+            .flatMap(shardIndex -> findPrecedingCsvRanges(shardIndex).boxed())
+            .distinct()
+            .filter(shardIndex -> !skippedRowCounts.containsKey(shardIndex))
+            .toList(),
+        shardIndex -> {
+          Shard shard = session.snapshot.shards().get(shardIndex);
+          CountSkippedRows.Result result =
+              callFirstCopy(
+                  shard,
+                  session.table.getEncoding().shardWorkerIds().get(shardIndex),
+                  file -> new CountSkippedRows(session.tag, file, schema, shard.checksum()));
+          skippedRowCounts.put(shardIndex, result.skippedRowCount());
+        });
+  }
+
+  /**
+   * Returns the number of each row of {@code result} in its whole file, from 1. Requires {@link
+   * #loadSkippedRowCounts} for {@code shardIndex}.
+   */
+  long[] computeRowNumbers(int shardIndex, ReadRow.Result result) {
+    long firstNumber =
+        1
+            + findPrecedingCsvRanges(shardIndex)
+                .mapToLong(index ->
+                    session.snapshot.shards().get(index).rowCount()
+                        + skippedRowCounts.getOrDefault(index, 0L))
+                .sum();
+    return Arrays.stream(result.fileRowIndexes()).map(index -> firstNumber + index).toArray();
+  }
+
+  /** Returns the shard indexes of the earlier ranges of the same CSV file. */
+  private IntStream findPrecedingCsvRanges(int shardIndex) {
+    List<Shard> shards = session.snapshot.shards();
+    ShardFile range = shards.get(shardIndex).file();
+    if (range == null
+        || range.startOffset() == 0
+        || session.snapshot.schema().format() != TableSchema.Format.CSV) {
+      return IntStream.empty();
+    }
+    return IntStream.range(0, shards.size())
+        .filter(index -> {
+          ShardFile other = shards.get(index).file();
+          return other != null
+              && other.getPath().equals(range.getPath())
+              && other.startOffset() < range.startOffset();
+        });
+  }
+
+  /** Reads the ascending {@code rowIndexes} of a shard in one pass; see {@link ReadRow}. */
+  ReadRow.Result readRows(int shardIndex, int[] columnIndexes, long[] rowIndexes, long maxBytes) {
+    Shard shard = session.snapshot.shards().get(shardIndex);
+    return callFirstCopy(
+        shard,
+        session.table.getEncoding().shardWorkerIds().get(shardIndex),
+        file ->
+            new ReadRow(
+                session.tag,
+                file,
+                session.snapshot.schema(),
+                shard.checksum(),
+                columnIndexes,
+                rowIndexes,
+                maxBytes));
+  }
+
+  /**
+   * Returns the reply for the first copy of {@code shard} that is reachable and unchanged. Without
+   * one it throws {@code SHARD_UNAVAILABLE}, caused by a {@link ShardsUnreachableException} if the
+   * job should be held, and otherwise by a {@link ShardLostException}.
+   *
+   * @param holderId the worker that has the shard's codes
+   */
+  <R> R callFirstCopy(Shard shard, String holderId, Function<ShardFile, Request<R>> createRequest) {
+    // Any worker can read a shared file, and the one that holds its codes is known to be alive.
+    List<ShardLocation> locations =
+        shard.file() == null ? shard.locations() : shard.withWorkers(List.of(holderId)).locations();
+    List<String> failures = new ArrayList<>();
+    boolean mayReturn = session.table.waitsForFile(shard);
+    for (ShardLocation location : locations) {
+      try {
+        return session
+            .client
+            .getTransport()
+            .call(location.workerId(), createRequest.apply(shard.getFileAt(location.path())));
+      } catch (KeymineException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE && e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+          throw e;
+        }
+        failures.add(e.getMessage());
+        mayReturn |= e.getCode() == ErrorCode.UNAVAILABLE;
+      }
+    }
+    throw new KeymineException(
+        ErrorCode.SHARD_UNAVAILABLE,
+        "Shard " + shard.id() + " has no readable copy: " + failures,
+        mayReturn
+            ? new ShardsUnreachableException(List.of(shard.id()))
+            : new ShardLostException(shard.id()));
+  }
+}

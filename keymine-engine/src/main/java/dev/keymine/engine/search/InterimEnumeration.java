@@ -1,0 +1,94 @@
+package dev.keymine.engine.search;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.search.state.SearchState;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/**
+ * Enumerates the low levels beside a long enumeration of all levels, so that a job that is stopped
+ * keeps them. A few hundred rows give their whole cover at once, and may have billions of items.
+ */
+final class InterimEnumeration implements AutoCloseable {
+  /** Most enumerations end sooner, and so pay nothing. */
+  private static final Duration DELAY = Duration.ofSeconds(3);
+
+  private static final int MAX_LEVEL = 6;
+
+  /** No level follows one with more keys or dependencies. */
+  private static final long MAX_ITEM_COUNT = 100_000;
+
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final ClusterSession session;
+  private final SearchState state;
+  private final int lastLevel;
+  private final Consumer<StoredLevels> listener;
+
+  /** Used by the executor's thread until {@link #close}. */
+  private StoredLevels levels;
+
+  private InterimEnumeration(
+      ClusterSession session,
+      SearchState state,
+      StoredLevels stored,
+      int lastLevel,
+      Consumer<StoredLevels> listener) {
+    this.session = session;
+    this.state = state;
+    this.lastLevel = lastLevel;
+    this.listener = listener;
+    levels = stored;
+  }
+
+  /**
+   * Returns the items up to {@code lastLevel}. Meanwhile, and after finding that those do not fit,
+   * passes the low levels above {@code stored} to {@code listener}. The compacted cover must not
+   * change.
+   */
+  static StoredLevels enumerateLevels(
+      ClusterSession session,
+      SearchState state,
+      StoredLevels stored,
+      int lastLevel,
+      Consumer<StoredLevels> listener) {
+    InterimEnumeration interim =
+        new InterimEnumeration(session, state, stored, lastLevel, listener);
+    try (interim) {
+      // A second copy of a large cover would not fit the workers.
+      if (state.canUnpackCover()) {
+        interim.executor.execute(() -> interim.enumerateLowLevels(DELAY));
+      }
+      return StoredLevels.enumerateItems(session, state, lastLevel);
+    } catch (KeymineException e) {
+      if (e.getCode() == ErrorCode.MEMORY_EXHAUSTED || e.getCode() == ErrorCode.DISK_FULL) {
+        interim.enumerateLowLevels(Duration.ZERO);
+      }
+      throw e;
+    }
+  }
+
+  private void enumerateLowLevels(Duration delay) {
+    try {
+      Futures.sleep(delay);
+      while (levels.level() < Math.min(MAX_LEVEL, lastLevel - 1)
+          && Math.max(levels.counts().keyCount(), levels.counts().dependencyCount())
+              <= MAX_ITEM_COUNT) {
+        levels = StoredLevels.enumerateItems(session, state, levels.level() + 1);
+        listener.accept(levels);
+      }
+    } catch (KeymineException e) {
+      session.log.logDetail(() -> "the interim enumeration ends with " + e.getCode());
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+}

@@ -1,0 +1,486 @@
+package dev.keymine.engine.search;
+
+import dev.keymine.api.PartialReason;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.Deadlines;
+import dev.keymine.engine.driver.JobStatisticsCollector;
+import dev.keymine.engine.driver.LegacyStructs;
+import dev.keymine.engine.driver.ShapeCollector;
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.search.fingerprint.driver.BasisSearch;
+import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
+import dev.keymine.engine.search.level.driver.LevelBoundedSearch;
+import dev.keymine.engine.search.ranking.LhsRanker;
+import dev.keymine.engine.search.region.driver.RegionSearch;
+import dev.keymine.engine.search.region.worker.KernelLoader;
+import dev.keymine.engine.search.state.FinishedRegions;
+import dev.keymine.engine.search.state.ResultTooLargeException;
+import dev.keymine.engine.search.state.SearchSpace;
+import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.kernel.region.PairRegion;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ColumnShape;
+import dev.keymine.lattice.ColumnStatistics;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.storage.spi.TableColumn;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The search of one job, which can be stopped at any moment and then yields what it has verified.
+ *
+ * <p>{@link SearchPlanner} chooses its passes. Only if the main pass does not fit the time or the
+ * memory are the levels finished one at a time.
+ */
+final class LatticeSearch implements AutoCloseable {
+  /** Single levels get this time, but from a quarter to two thirds of the remaining time. */
+  private static final Duration SINGLE_LEVEL_TIME = Duration.ofSeconds(5);
+
+  private final ClusterSession session;
+  private final Shuffler shuffler;
+  private final Checkpointer checkpointer;
+  private final SearchHistory history;
+  private final int[] selectedColumns;
+  private final long memoryBytes;
+  private final LongSupplier nanoClock;
+  private final long startNanos;
+  private final long timeoutNanos;
+
+  /** The deepest level that the job asks for. */
+  private final int targetLevel;
+
+  private @Nullable SearchSpace levelZeroSpace;
+  private @Nullable Checkpoint levelOneCheckpoint;
+
+  /** What is known before the columns are reduced. */
+  private @Nullable SearchState seedState;
+
+  private @Nullable SearchState state;
+  private @Nullable StoredLevels results;
+  private @Nullable RowSample lastSample;
+
+  /** The full sample, if the job needs a ranking, which must not depend on {@link #memoryBytes}. */
+  private @Nullable RowSample rankingSample;
+
+  private LhsRanker.Ranking ranking = LhsRanker.Ranking.EMPTY;
+  private List<ColumnShape> columnShapes = List.of();
+
+  /** Whether {@link #levelOneCheckpoint} is an earlier driver's, with the sets of any pass. */
+  private boolean resumed;
+
+  private boolean ranked;
+  private boolean allLevelsTooLarge;
+  private boolean singleLevelsOnly;
+  private int deepestLevelBound;
+  private int reportedLevel;
+
+  /** The main pass may be interrupted by bounded passes. */
+  private @Nullable PassProgress mainProgress;
+
+  private SearchPlanner.Work work = SearchPlanner.Work.NONE;
+
+  /** An estimate for the current bounded pass, or -1. */
+  private double remainingBoundedPassSeconds = -1;
+
+  LatticeSearch(ClusterSession session, JobSpecification specification) {
+    this.session = session;
+    shuffler = new Shuffler(session, this::saveProgress);
+    checkpointer = new Checkpointer(session);
+    selectedColumns = session.options.selectColumns(session.snapshot.schema());
+    memoryBytes = specification.driverMemoryBytes();
+    nanoClock = session.config.nanoClock();
+    startNanos = nanoClock.getAsLong();
+    timeoutNanos = Duration.ofMillis(specification.remainingMillis()).toNanos();
+    targetLevel = SearchState.computeTargetLevel(session);
+    history = new SearchHistory(session, specification, selectedColumns, targetLevel);
+  }
+
+  /** Searches up to the target level, or throws {@link ResultTooLargeException}. */
+  void run() {
+    session.phases.startPhase("encode");
+    session.table.awaitEncoding();
+    LegacyStructs.checkStructNames(session);
+    if (session.rowCount > 1) {
+      session.table.runOnOneEncoding(() -> {
+        runOnEncoding();
+        return this;
+      });
+    }
+    session.phases.startPhase("");
+  }
+
+  boolean isLimitedByMaxLhs() {
+    return targetLevel != PairRegion.UNLIMITED;
+  }
+
+  /** Returns whether the result has all items and all counts. Level 0 alone has no counts. */
+  boolean isFinished() {
+    return hasReachedTarget() && (ranked || state == null || !session.listener.needsRanking());
+  }
+
+  private boolean hasReachedTarget() {
+    return getCheckedLevel() == targetLevel;
+  }
+
+  /** Returns the verified items. No other thread may be searching. */
+  ProfileResult getResult() {
+    List<ColumnStatistics> columns = new ArrayList<>();
+    Encoding encoding = session.table.findEncoding();
+    for (TableColumn column : session.snapshot.schema().columns()) {
+      Encoding.Column encoded = encoding == null ? null : encoding.columns().get(columns.size());
+      long nullCount = encoded == null ? 0 : encoded.nullCount();
+      columns.add(
+          new ColumnStatistics(
+              column.name(),
+              nullCount,
+              encoded == null
+                  ? 0
+                  : (double) encoded.valueBytes() / Math.max(1, session.rowCount - nullCount),
+              encoded == null ? 0 : encoded.maxValueBytes(),
+              columnShapes.isEmpty() ? ColumnShape.UNKNOWN : columnShapes.get(columns.size())));
+    }
+    SearchSpace space = state != null ? state.space : levelZeroSpace;
+    int[] constants = space == null ? new int[0] : space.constantColumns();
+    List<ItemBlock> blocks = results == null ? List.of() : results.blocks();
+    if (session.rowCount <= 1 && encoding != null) {
+      ColumnSet empty = ColumnSet.empty(1);
+      constants = selectedColumns;
+      blocks = List.of(Item.toBlock(1, List.of(new Item(empty, empty.with(ItemBlock.KEY_BIT)))));
+    }
+    if (ranking.classStatistics().isEmpty()
+        && state != null
+        && rankingSample != null
+        && session.listener.needsRanking()) {
+      // An interim or timed-out result must also tell real items from accidental ones.
+      ranking = LhsRanker.rankLeftHandSides(session, state, rankingSample, null, List.of());
+    }
+    return new ProfileResult(
+        columns,
+        session.rowCount,
+        selectedColumns,
+        session.options.keysOnly(),
+        session.options.nullsDistinct(),
+        constants,
+        space == null ? List.of(new int[0]) : space.classes(),
+        blocks,
+        Math.min(getCheckedLevel(), selectedColumns.length),
+        ranking.lhsStatistics(),
+        ranking.classStatistics());
+  }
+
+  @Override
+  public void close() {
+    if (rankingSample != null) {
+      rankingSample.releaseStorage();
+    }
+  }
+
+  private int getCheckedLevel() {
+    if (session.rowCount <= 1 && session.table.findEncoding() != null) {
+      return targetLevel;
+    }
+    return Math.min(
+        targetLevel, results != null ? results.level() : levelZeroSpace != null ? 0 : -1);
+  }
+
+  private void runOnEncoding() {
+    if (columnShapes.isEmpty() && session.listener.needsRanking()) {
+      columnShapes = ShapeCollector.collectShapes(session);
+    }
+    session.phases.startPhase("seed");
+    KernelLoader.startLoadingEarly(
+        session.rowCount, selectedColumns.length, session.compute.getThreadCount());
+    // From the shards, because the order of retained rows would change the ranking between runs.
+    RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
+    lastSample = sample;
+    RowSample fullSample =
+        session.listener.needsRanking() ? sample.collectFullSample(memoryBytes / 4) : sample;
+    if (rankingSample != null) {
+      rankingSample.releaseStorage();
+    }
+    rankingSample = fullSample;
+    if (!history.loadBaseline(sample)) {
+      shuffler.retainSmallTable(selectedColumns);
+    }
+    Checkpoint checkpoint = state == null && seedState == null ? checkpointer.load() : null;
+    if (checkpoint != null) {
+      restoreCheckpointIfItFits(checkpoint);
+    }
+    if (state == null) {
+      if (seedState == null) {
+        seedState =
+            new SampleSeeder(session, sample, fullSample)
+                .createState(selectedColumns, memoryBytes, history);
+      }
+      ColumnMerger merger =
+          new ColumnMerger(session, createRegionSearch(seedState, sample), seedState, memoryBytes);
+      levelZeroSpace = merger.findConstants();
+      if (targetLevel == 0) {
+        return;
+      }
+      SearchState reduced = merger.mergeEquivalentColumns();
+      history.attachState(reduced, /* reduced= */ true);
+      adoptReducedState(reduced, Checkpoint.capture(reduced, reduced.finished));
+    }
+    session.phases.startPhase("search");
+    try {
+      searchLevels(sample);
+    } catch (ResultTooLargeException e) {
+      rankItems(sample);
+      throw e;
+    }
+    rankItems(sample);
+    ranked = true;
+    if (!allLevelsTooLarge) {
+      history.saveBaseline(Objects.requireNonNull(state));
+    }
+  }
+
+  private void searchLevels(RowSample sample) {
+    reportInterimResult();
+
+    try {
+      searchPasses(sample);
+    } catch (ResultTooLargeException e) {
+      if (allLevelsTooLarge
+          || (!resumed && deepestLevelBound > 0 && deepestLevelBound <= getCheckedLevel() + 1)) {
+        throw e;
+      }
+      // The agree sets and the items of deeper levels give way to the next whole level.
+      restoreCheckpoint(
+          Objects.requireNonNull(levelOneCheckpoint).reduceToLevelOne(session.compute));
+
+      allLevelsTooLarge = true;
+
+      searchPasses(sample);
+    }
+  }
+
+  private void searchPasses(RowSample sample) {
+    SearchState searchState = Objects.requireNonNull(state);
+    RegionSearch regions = createRegionSearch(searchState, sample);
+    if (searchState.finished.equals(FinishedRegions.LEVEL_ONE) && targetLevel > 1) {
+      session.statistics.startStep("Single checks", "a few checks may imply the whole result");
+      if (new BasisSearch(session, searchState, regions.getFingerprintValidator())
+          .searchLattice(targetLevel)) {
+        searchState.finished = searchState.finished.addLevel(targetLevel);
+      }
+    }
+    storeFinishedLevels();
+    SearchPlanner planner = SearchPlanner.create(session, searchState, targetLevel);
+
+    while (!hasReachedTarget()) {
+      reportInterimResult();
+      int nextLevel = getCheckedLevel() + 1;
+      SearchPlanner.Pass pass =
+          allLevelsTooLarge || singleLevelsOnly
+              ? planner.planBoundedPass(
+                  nextLevel, "all levels do not fit the " + (allLevelsTooLarge ? "memory" : "time"))
+              : planner.planPass(getCheckedLevel(), work);
+      if (timeoutNanos == 0 || pass.level() == planner.getLevelBound(nextLevel)) {
+        runPass(pass, regions);
+      } else {
+        runWithinTimeout(pass, regions);
+      }
+    }
+  }
+
+  /** Runs a pass, but leaves the last of the time to single levels if it would end too late. */
+  private void runWithinTimeout(SearchPlanner.Pass pass, RegionSearch regions) {
+    long remainingNanos = Math.max(0, getRemainingNanos());
+    long reservedNanos =
+        Math.clamp(SINGLE_LEVEL_TIME.toNanos(), remainingNanos / 4, remainingNanos / 3 * 2);
+    Duration undisturbed = Duration.ofNanos(remainingNanos - reservedNanos);
+    if (!Deadlines.runWithin(nanoClock, undisturbed, () -> searchPass(pass, regions))) {
+      singleLevelsOnly =
+          remainingBoundedPassSeconds < 0
+              || remainingBoundedPassSeconds * 1e9 > getRemainingNanos();
+      if (!singleLevelsOnly) {
+        searchPass(pass, regions);
+      }
+    }
+    storeIfFinished(pass);
+  }
+
+  private RegionSearch createRegionSearch(SearchState searchState, RowSample sample) {
+    return new RegionSearch(session, searchState, sample, shuffler);
+  }
+
+  private long getRemainingNanos() {
+    return timeoutNanos - getElapsedNanos();
+  }
+
+  private long getElapsedNanos() {
+    return nanoClock.getAsLong() - startNanos;
+  }
+
+  private void reportInterimResult() {
+    if (getCheckedLevel() <= reportedLevel) {
+      return;
+    }
+    reportedLevel = getCheckedLevel();
+    session.listener.reportInterimResult(
+        new JobOutcome(
+            PartialReason.INTERRUPTED, List.of(), getResult(), session.statistics.getStatistics()));
+    session.log.logDetail(() -> "reported level=" + reportedLevel);
+  }
+
+  private void runPass(SearchPlanner.Pass pass, RegionSearch regions) {
+    searchPass(pass, regions);
+    storeIfFinished(pass);
+  }
+
+  private void storeIfFinished(SearchPlanner.Pass pass) {
+    if (Objects.requireNonNull(state).finished.level() >= pass.level()) {
+      storeLevels(pass.level());
+    }
+  }
+
+  private void searchPass(SearchPlanner.Pass pass, RegionSearch regions) {
+    SearchState searchState = Objects.requireNonNull(state);
+    int level = pass.level();
+    session.statistics.addCount("bands", 1);
+    deepestLevelBound = Math.max(deepestLevelBound, level);
+    remainingBoundedPassSeconds = -1;
+    session.statistics.startStep(
+        level == PairRegion.UNLIMITED ? "Regions of all levels" : "Candidates up to level " + level,
+        pass.reason());
+    PassProgress progress =
+        level == targetLevel && mainProgress != null
+            ? mainProgress
+            : new PassProgress(nanoClock, this::reportProgress);
+    mainProgress = level == targetLevel ? progress : mainProgress;
+    progress.startPass(searchState, pass);
+    if (searchState.finished.level() >= level
+        || searchCandidates(level, regions)
+        || regions.searchPivots(() -> searchState.getOpenRegion(level), progress)) {
+      searchState.finished = searchState.finished.addLevel(level);
+    }
+    work =
+        level == targetLevel
+            ? work.addMain(progress.getWork())
+            : work.addBoundedPass(progress.getWork());
+    session.log.logDetail(
+        () -> "pass %s %s job_ms=%d".formatted(pass, work, getElapsedNanos() / 1_000_000));
+  }
+
+  /** Returns whether a list of candidates has finished the levels up to {@code level}. */
+  private boolean searchCandidates(int level, RegionSearch regions) {
+    return level != PairRegion.UNLIMITED
+        && new LevelBoundedSearch(
+                session,
+                Objects.requireNonNull(state),
+                Objects.requireNonNull(lastSample),
+                shuffler,
+                regions.getFingerprintValidator(),
+                level)
+            .searchLevels();
+  }
+
+  private void reportProgress(PassProgress progress) {
+    saveProgress();
+    remainingBoundedPassSeconds = progress.estimateRemainingSeconds();
+    JobStatisticsCollector.SearchProgress report =
+        new JobStatisticsCollector.SearchProgress(
+            progress.getFinishedCount(),
+            progress.getPivotCount(),
+            Math.min(getCheckedLevel(), selectedColumns.length),
+            Objects.requireNonNull(results).counts(),
+            progress.equals(mainProgress) ? remainingBoundedPassSeconds : -1);
+    session.statistics.setSearchProgress(report);
+    session.log.logDetail(() -> "%s job_ms=%d".formatted(report, getElapsedNanos() / 1_000_000));
+  }
+
+  private void storeLevels(int level) {
+    session.statistics.startStep(
+        level == PairRegion.UNLIMITED ? "List all items" : "List the items up to level " + level,
+        "every unrefuted candidate holds");
+    SearchState searchState = Objects.requireNonNull(state);
+    searchState.compactCoverForEnumeration();
+    results =
+        InterimEnumeration.enumerateLevels(
+            session,
+            searchState,
+            Objects.requireNonNull(results),
+            level,
+            lowLevels -> {
+              results = lowLevels;
+              reportInterimResult();
+            });
+    reportProgress(new PassProgress(nanoClock, this::reportProgress));
+  }
+
+  private void storeFinishedLevels() {
+    SearchState searchState = Objects.requireNonNull(state);
+    if (searchState.finished.level() > getCheckedLevel() && !allLevelsTooLarge) {
+      storeLevels(searchState.finished.level());
+    }
+  }
+
+  private void rankItems(RowSample sample) {
+    if (!session.listener.needsRanking()) {
+      return;
+    }
+    session.phases.startPhase("rank");
+
+    List<ItemBlock> blocks = Objects.requireNonNull(results).lowBlocks();
+
+    SearchState searchState = Objects.requireNonNull(state);
+    FingerprintValidator narrow = createRegionSearch(searchState, sample).getFingerprintValidator();
+    ranking =
+        LhsRanker.rankLeftHandSides(
+            session, searchState, Objects.requireNonNull(rankingSample), narrow, blocks);
+  }
+
+  private void saveProgress() {
+    SearchState searchState = state == null ? seedState : state;
+    if (searchState != null) {
+      searchState.runIfUnused(() -> checkpointer.saveIfDue(this::createCheckpoint));
+    }
+  }
+
+  private Checkpoint createCheckpoint() {
+    SearchState searchState = Objects.requireNonNull(state == null ? seedState : state);
+    return Checkpoint.capture(searchState, state == null ? null : state.finished);
+  }
+
+  /** A checkpoint may exceed {@code memoryBytes}: it can precede the check of its last sets. */
+  private void restoreCheckpointIfItFits(Checkpoint checkpoint) {
+    try {
+      restoreCheckpoint(checkpoint);
+      resumed = checkpoint.hasReducedColumns();
+      session.statistics.addCount("checkpoints_restored", 1);
+    } catch (ResultTooLargeException e) {
+      session.log.logDetail(() -> "the checkpoint exceeds memory_bytes=" + memoryBytes);
+    }
+  }
+
+  private void restoreCheckpoint(Checkpoint checkpoint) {
+    SearchState restored = checkpoint.restoreState(session, memoryBytes);
+    history.attachState(restored, checkpoint.hasReducedColumns());
+    if (!checkpoint.hasReducedColumns()) {
+      seedState = restored;
+      return;
+    }
+    adoptReducedState(restored, checkpoint);
+  }
+
+  /** Merged columns imply items of level 1, so a result has them only with that whole level. */
+  private void adoptReducedState(SearchState reduced, Checkpoint checkpoint) {
+    if (results == null) {
+      results = StoredLevels.listLevelOne(session, reduced);
+    }
+    state = reduced;
+    levelOneCheckpoint = checkpoint;
+  }
+}

@@ -1,0 +1,215 @@
+package dev.keymine.engine.search.fingerprint.driver;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.SequentialCompute;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.engine.search.witness.driver.MaximalWitnessSearch;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.Region;
+import dev.keymine.lattice.enumeration.CandidateEnumerator;
+import dev.keymine.lattice.enumeration.Candidates;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Searches all pivots at once with narrow shuffles, if the result is small. Probes complete the
+ * negative cover, and a basis of the remaining candidates is checked.
+ */
+public final class BasisSearch {
+  /** The most left-hand sides that are enumerated while a probe can still refute most of them. */
+  private static final int PROBED_CANDIDATE_LIMIT = 2048;
+
+  private static final int CANDIDATE_LIMIT = 4096;
+
+  /** The checks may cost this share of one wide shuffle for each pivot that has candidates. */
+  private static final double BUDGET_SHARE = 0.3;
+
+  /**
+   * What the search by regions spends on each row for a long LHS whose values repeat, as bytes of
+   * network. The groups of such an LHS stay large, and are split once for each of its columns.
+   */
+  private static final double REPEATED_LHS_BYTES = 16;
+
+  private static final int MIN_REPEATED_LHS_SIZE = 5;
+  private static final int MAX_REPEATED_LHS_COUNT = 128;
+
+  /** Real keys have no evidence in the sample. More such checks than this suggest false ones. */
+  private static final int UNSUPPORTED_BATCH_SIZE = 12;
+
+  /** Batches of checks that decide nothing, because of collisions, before rows are sent whole. */
+  private static final int MAX_UNPRODUCTIVE_COUNT = 2;
+
+  private final ClusterSession session;
+  private final SearchState state;
+  private final FingerprintValidator validator;
+  private final NearDuplicateProber prober;
+
+  private final Random random = new Random(1);
+  private double spentBytes;
+  private int batchSize = UNSUPPORTED_BATCH_SIZE;
+
+  /** All candidates or, if {@code overflowed}, some of them. */
+  private record Enumeration(List<Item> candidates, boolean overflowed, long coverVersion) {}
+
+  public BasisSearch(ClusterSession session, SearchState state, FingerprintValidator validator) {
+    this.session = session;
+    this.state = state;
+    this.validator = validator;
+
+    prober = new NearDuplicateProber(session, state, validator);
+  }
+
+  /**
+   * Returns true once all candidates of up to {@code level} columns hold, or false if wide shuffles
+   * would cost less.
+   */
+  public boolean searchLattice(int level) {
+    BooleanSupplier check =
+        () ->
+            checkCandidates(
+                state.universe.without(ItemBlock.KEY_BIT), level, this::estimateBudgetBytes);
+    if (validator.inheritsCover()) {
+      return check.getAsBoolean();
+    }
+    MaximalWitnessSearch witnesses =
+        new MaximalWitnessSearch(session, state, prober.listIdentifiers());
+    boolean startsLocally = witnesses.expectsClosePairs();
+    if (startsLocally && witnesses.addWitnesses() && check.getAsBoolean()) {
+      return true;
+    }
+    prober.runDisjointProbes();
+    return check.getAsBoolean()
+        || (!startsLocally && witnesses.addWitnesses() && check.getAsBoolean());
+  }
+
+  private boolean checkCandidates(
+      ColumnSet columns, int level, ToDoubleFunction<List<Item>> estimateBudget) {
+    List<Region> parts = new Region(state.space.getEmptySet(), columns, level).splitRegion();
+    List<Region> regions = parts.subList(1, parts.size());
+    int unproductiveCount = 0;
+    Enumeration enumeration = null;
+    while (unproductiveCount < MAX_UNPRODUCTIVE_COUNT && state.canUnpackCover()) {
+      int limit =
+          Math.min(
+              state.getBatchSize(),
+              prober.isProductive() ? PROBED_CANDIDATE_LIMIT : CANDIDATE_LIMIT);
+      if (enumeration == null
+          || enumeration.overflowed
+          || enumeration.coverVersion != state.cover.getVersion()) {
+        enumeration = enumerateCandidates(regions, limit);
+      }
+      List<Item> candidates = enumeration.candidates;
+      if (enumeration.overflowed) {
+        if (prober.probeCandidates(candidates)) {
+          continue;
+        }
+        return false;
+      }
+      List<Item> open = state.removeImplied(candidates);
+      if (open.isEmpty()) {
+        return true;
+      }
+      double budgetBytes =
+          switch (session.config.shuffleMode()) {
+            case CHEAPEST -> estimateBudget.applyAsDouble(candidates) - spentBytes;
+            case NARROW -> Double.POSITIVE_INFINITY;
+            case WIDE -> 0;
+          };
+      List<Check> checks = validator.planChecks(open, budgetBytes);
+      List<Item> doubtful = checks == null ? open : listUnsupportedItems(checks);
+      if (doubtful.size() > UNSUPPORTED_BATCH_SIZE && prober.probeCandidates(doubtful)) {
+        continue;
+      }
+      if (checks == null) {
+        return false;
+      }
+      unproductiveCount += runBatch(checks) ? 0 : 1;
+    }
+    return false;
+  }
+
+  private Enumeration enumerateCandidates(List<Region> regions, int limit) {
+    // One thread stops at the same candidates on every run, and so leads to the same probes.
+    Compute compute = session.compute;
+    if (prober.isProductive()) {
+      state.cover.compactSets(session.compute);
+      compute = new SequentialCompute();
+    }
+    List<Item> candidates = new ArrayList<>();
+    // The most selective pivots have the shortest left-hand sides, which constrain a probe least.
+    for (int i = regions.size() - 1; i >= 0; i--) {
+      Candidates found =
+          CandidateEnumerator.enumerateCandidates(
+              state.cover, regions.get(i), limit - candidates.size(), compute);
+      session.statistics.addCount("enumerated_candidates", found.items().size());
+      // The enumerator may overshoot the limit by far.
+      for (int item = 0; item < Math.min(found.items().size(), limit); item++) {
+        candidates.add(Item.read(found.items(), item));
+      }
+      if (found.overflowed()) {
+        return new Enumeration(candidates, true, state.cover.getVersion());
+      }
+    }
+    return new Enumeration(candidates, false, state.cover.getVersion());
+  }
+
+  private double estimateBudgetBytes(List<Item> candidates) {
+    Set<Integer> pivots = new HashSet<>();
+    double wideBytes = 0;
+    int repeatedLhsCount = 0;
+    for (Item candidate : candidates) {
+      int[] bits = candidate.lhs().toArray();
+      double lhsBits =
+          Arrays.stream(bits).mapToDouble(bit -> state.space.selectivityBits()[bit]).sum();
+      repeatedLhsCount +=
+          bits.length >= MIN_REPEATED_LHS_SIZE && Math.pow(2, lhsBits) < (double) session.rowCount
+              ? 1
+              : 0;
+      if (bits.length > 1 && pivots.add(bits[bits.length - 1])) {
+        ColumnSet route = state.space.getEmptySet().with(bits[bits.length - 1]);
+        wideBytes += validator.estimateWideBytes(route);
+      }
+    }
+    return BUDGET_SHARE * wideBytes
+        + Math.min(repeatedLhsCount, MAX_REPEATED_LHS_COUNT)
+            * REPEATED_LHS_BYTES
+            * session.rowCount;
+  }
+
+  private static List<Item> listUnsupportedItems(List<Check> checks) {
+    List<Item> items = new ArrayList<>();
+    for (Check check : checks) {
+      if (check.lacksEvidence()) {
+        items.add(check.item());
+      }
+    }
+    return items;
+  }
+
+  /**
+   * Runs the checks, but of those without evidence only a random batch, since one violation may
+   * refute most of them. The batch doubles while it finds none.
+   */
+  private boolean runBatch(List<Check> checks) {
+    List<Check> batch = new ArrayList<>();
+    List<Check> unsupported = new ArrayList<>();
+    checks.forEach(check -> (check.lacksEvidence() ? unsupported : batch).add(check));
+    Collections.shuffle(unsupported, random);
+    batch.addAll(0, unsupported.subList(0, Math.min(batchSize, unsupported.size())));
+    spentBytes += BasisPlanner.sumCostBytes(batch);
+    long coverVersion = state.cover.getVersion();
+    boolean productive = validator.runChecks(batch);
+    batchSize *= state.cover.getVersion() == coverVersion ? 2 : 1;
+    return productive;
+  }
+}

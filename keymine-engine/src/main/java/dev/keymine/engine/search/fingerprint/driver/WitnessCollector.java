@@ -1,0 +1,150 @@
+package dev.keymine.engine.search.fingerprint.driver;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.search.region.protocol.ValidateRows;
+import dev.keymine.engine.search.region.round.RegionTask;
+import dev.keymine.engine.search.region.round.WaveSearch;
+import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.engine.search.state.ShuffleSlots;
+import dev.keymine.engine.search.state.StreamFactory;
+import dev.keymine.engine.shuffle.driver.ShufflePlan;
+import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.engine.shuffle.driver.Wave;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.kernel.region.PairRegion;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Shuffles the whole rows of conflicting fingerprints, and adds their agree sets to the cover. */
+final class WitnessCollector {
+  private static final int MAX_STREAM_COUNT = 64;
+
+  /** How many of too many conflicts are followed up. They refute the item, but decide no more. */
+  private static final int SAMPLED_CONFLICT_COUNT = 512;
+
+  private static final int MAX_CONCURRENT_ROUND_COUNT = 8;
+
+  /** A round reserves a few MB for each thread, and two waves may hold half of the pool. */
+  private static final long POOL_BYTES_PER_ROUND_THREAD = 32 << 20;
+
+  private final ClusterSession session;
+  private final SearchState state;
+  private final Shuffler shuffler;
+  private final StreamFactory streams;
+
+  /** An item, and its finished check. */
+  record Conflicts(Item item, FingerprintCheck check) {}
+
+  WitnessCollector(
+      ClusterSession session, SearchState state, Shuffler shuffler, StreamFactory streams) {
+    this.session = session;
+    this.state = state;
+    this.shuffler = shuffler;
+    this.streams = streams;
+  }
+
+  /** Adds witnesses of each item to the cover. If they are all its violations, it is decided. */
+  void collectWitnesses(List<Conflicts> conflicts) {
+    for (int start = 0; start < conflicts.size(); start += MAX_STREAM_COUNT) {
+      List<Conflicts> batch =
+          conflicts.subList(start, Math.min(start + MAX_STREAM_COUNT, conflicts.size()));
+      session.statistics.addCount("suspect_checks", batch.size());
+      boolean[] truncated = new boolean[batch.size()];
+      shuffler.shuffleRows(planShuffle(batch), wave -> compareRows(batch, wave, truncated));
+      for (int i = 0; i < truncated.length; i++) {
+        if (!truncated[i] && !batch.get(i).check.hasOverflowed()) {
+          state.addDecided(batch.get(i).item);
+        }
+      }
+    }
+  }
+
+  private ShufflePlan planShuffle(List<Conflicts> batch) {
+    int recordBytes =
+        streams.createLayout(state.universe.without(ItemBlock.KEY_BIT)).getByteCount();
+    double senderBytes =
+        4
+            * shuffler.getWaveCapacityBytes()
+            / session.table.holders.getShardIndexesByWorker().size();
+    int rowLimit = (int) Math.max(64, senderBytes / recordBytes / batch.size());
+    List<StreamPlan> plans = new ArrayList<>();
+    long keyCount = 0;
+    for (Conflicts conflicts : batch) {
+      FingerprintCheck check = conflicts.check;
+      long[] keys =
+          check.listConflictingKeys(
+              check.hasOverflowed() ? SAMPLED_CONFLICT_COUNT : Integer.MAX_VALUE);
+      plans.add(
+          streams.createWideStream(
+              conflicts.item.lhs(),
+              check.getPlan().key(),
+              List.of(),
+              new StreamPlan.ConflictingFingerprints(
+                  keys,
+                  streams.createRouteKey(conflicts.item.rhs().without(ItemBlock.KEY_BIT)),
+                  rowLimit)));
+      keyCount += keys.length;
+    }
+    double totalBytes = 4.0 * keyCount * recordBytes;
+    int reducerCount = shuffler.chooseReducerCount(64.0 * keyCount, totalBytes);
+    double[] bucketBytes = new double[shuffler.chooseBucketCount(totalBytes, reducerCount)];
+    Arrays.fill(bucketBytes, totalBytes / bucketBytes.length);
+    return new ShufflePlan(plans, bucketBytes, reducerCount);
+  }
+
+  private void compareRows(List<Conflicts> batch, Wave wave, boolean[] truncated) {
+    long poolBytesPerThread =
+        session.workers.getMinMemoryBytes() / session.workers.getMaxThreadCount();
+    List<Boolean> finished =
+        ShuffleSlots.mapConcurrently(
+            IntStream.range(0, batch.size()).boxed().toList(),
+            Math.clamp(
+                poolBytesPerThread / POOL_BYTES_PER_ROUND_THREAD, 1, MAX_CONCURRENT_ROUND_COUNT),
+            stream -> {
+              Item item = batch.get(stream).item;
+              boolean sampled =
+                  batch.get(stream).check.hasOverflowed()
+                      || wave.awaitReceipts().get(stream).truncated();
+              return new WaveSearch(
+                      session, state, wave, stream, streams.getWideColumns(item.lhs()))
+                  .trySearchTask(createTask(item), choosePlanningWorkLimit(sampled));
+            });
+    for (int stream = 0; stream < batch.size(); stream++) {
+
+      truncated[stream] |= wave.awaitReceipts().get(stream).truncated() || !finished.get(stream);
+    }
+  }
+
+  /**
+   * A {@code sampled} subset of the conflicting rows cannot decide an item, so the violations of
+   * its extensions are optional. On hundreds of nearly constant columns they take minutes to find,
+   * and must not delay levels 0 and 1.
+   */
+  private long choosePlanningWorkLimit(boolean sampled) {
+    return sampled && !state.hasReducedColumns()
+        ? session.config.witnessPlanningWorkLimit()
+        : ValidateRows.Task.UNLIMITED_PLANNING_WORK;
+  }
+
+  /**
+   * Returns the task with the needed extensions of {@code item}. Every equal pair violates a key.
+   */
+  private RegionTask createTask(Item item) {
+    ColumnSet path = state.space.computeClosure(item.lhs());
+    ColumnSet rhs = item.isKey() ? state.cover.getRhs() : item.rhs();
+    return new RegionTask(
+        new PairRegion(
+            path,
+            state.space.getRepeatingColumns().minus(path),
+            state.space.getEmptySet(),
+            rhs.minus(path),
+            state.getExtensionLimit()),
+        item.lhs(),
+        List.of());
+  }
+}

@@ -1,0 +1,142 @@
+package dev.keymine.engine.search.fingerprint.worker;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.Memory;
+import dev.keymine.engine.encoding.Chunk;
+import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.engine.search.fingerprint.protocol.FingerprintPlan;
+import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
+import dev.keymine.rpc.ByteSlice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The sender's work for one plan: sorts the records of its rows, and finds their conflicts. */
+final class FingerprintSorter {
+  /** Longer runs are read in fewer pieces, but are written beyond the CPU cache. */
+  private static final int MAX_RUN_WORD_COUNT = 1 << 17;
+
+  /** The buffers of all threads take this share of the memory pool, at most. */
+  private static final int BUFFER_POOL_DIVISOR = 32;
+
+  /** A compute task of this many rows or records takes about a millisecond. */
+  private static final int TASK_ROW_COUNT = 1 << 17;
+
+  private static final int TASKS_PER_THREAD = 4;
+
+  private final FingerprintPlan plan;
+  private final boolean keepsRecords;
+  private final ConflictCollector conflicts;
+  private final Compute compute;
+  private final Memory memory;
+  private final MemoryAccount keptMemory;
+  private final List<RunBuilder.Run> runs = new ArrayList<>();
+  private final AtomicLong distinctCount = new AtomicLong();
+  private final ByteSlice[] prefixes;
+  private final ByteSlice[] tails;
+  private long nullRowCount;
+
+  /** The result is charged to {@code keptMemory}. */
+  FingerprintSorter(
+      SortFingerprints request,
+      FingerprintPlan plan,
+      Compute compute,
+      Memory memory,
+      MemoryAccount keptMemory) {
+    this.plan = plan;
+    this.compute = compute;
+    this.memory = memory;
+    this.keptMemory = keptMemory;
+    keepsRecords = request.keepsRecords();
+    conflicts = new ConflictCollector(request.conflictLimit());
+    prefixes = new ByteSlice[plan.getPartitionCount()];
+    tails = new ByteSlice[plan.getPartitionCount()];
+  }
+
+  /** Sorts {@code chunks}, which have {@code rowCount} rows. */
+  SortedFingerprints sortRows(List<Chunk> chunks, long rowCount) {
+    try (MemoryAccount runMemory = new MemoryAccount(memory)) {
+      buildRuns(chunks, rowCount, runMemory);
+      long recordCount = 0;
+      for (RunBuilder.Run run : runs) {
+        recordCount += run.ends()[prefixes.length - 1];
+      }
+      int taskCount = countTasks(recordCount, prefixes.length);
+      compute.runAll(
+          taskCount,
+          task ->
+              sortPartitions(
+                  task * prefixes.length / taskCount, (task + 1) * prefixes.length / taskCount));
+    }
+    return new SortedFingerprints(
+        plan, conflicts.createOutcome(nullRowCount, distinctCount.get(), 0), prefixes, tails);
+  }
+
+  private int countTasks(long rowCount, int unitCount) {
+    long parallelCount =
+        Math.min((long) TASKS_PER_THREAD * compute.getThreadCount(), rowCount * 8 / TASK_ROW_COUNT);
+    return (int) Math.min(unitCount, Math.max(parallelCount, rowCount / TASK_ROW_COUNT) + 1);
+  }
+
+  private void buildRuns(List<Chunk> chunks, long rowCount, MemoryAccount runMemory) {
+    int taskCount = countTasks(rowCount, chunks.size());
+    long runWordCount =
+        Math.min(
+            MAX_RUN_WORD_COUNT,
+            memory.getCapacityBytes()
+                / BUFFER_POOL_DIVISOR
+                / compute.getThreadCount()
+                / Long.BYTES);
+    int runRecordCount =
+        (int)
+            Math.min(
+                runWordCount / plan.layout().getWordCount(),
+                rowCount / Math.clamp(taskCount, 1, compute.getThreadCount()));
+    Queue<RunBuilder> idleBuilders = new ConcurrentLinkedQueue<>();
+    compute.runAll(
+        taskCount,
+        task -> {
+          RunBuilder builder = idleBuilders.poll();
+          if (builder == null) {
+            builder = new RunBuilder(plan, chunks, Math.max(1, runRecordCount), runMemory);
+          }
+          int end = (int) ((task + 1L) * chunks.size() / taskCount);
+          for (int i = (int) ((long) task * chunks.size() / taskCount); i < end; i++) {
+            builder.addChunk(chunks.get(i));
+          }
+          idleBuilders.add(builder);
+        });
+    List<RunBuilder> builders = List.copyOf(idleBuilders);
+    compute.runAll(builders.size(), i -> builders.get(i).finishRuns());
+    for (RunBuilder builder : builders) {
+      runs.addAll(builder.finishRuns());
+      nullRowCount += builder.getNullRowCount();
+    }
+  }
+
+  /** Sorts a range of partitions, relative to the plan's first. */
+  private void sortPartitions(int start, int end) {
+    try (RecordSorter sorter = new RecordSorter(plan, conflicts, memory)) {
+      for (int partition = start; partition < end && !conflicts.hasOverflowed(); partition++) {
+        int recordCount = 0;
+        for (RunBuilder.Run run : runs) {
+          recordCount = Math.addExact(recordCount, run.ends()[partition] - run.getStart(partition));
+        }
+        sorter.startBatch(recordCount);
+        for (RunBuilder.Run run : runs) {
+          sorter.addRecords(run.records(), run.getStart(partition), run.ends()[partition]);
+        }
+        int keptCount = sorter.sortDistinct(plan.startPartition() + partition, plan.prefixBits());
+        distinctCount.addAndGet(keptCount);
+        if (keepsRecords) {
+          prefixes[partition] = sorter.encodePrefixes();
+          keptMemory.reserve(
+              prefixes[partition].data().length + (long) keptCount * plan.getTailBytes());
+          tails[partition] = sorter.encodeTails();
+        }
+      }
+    }
+  }
+}

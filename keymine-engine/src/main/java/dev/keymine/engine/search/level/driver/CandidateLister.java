@@ -1,0 +1,145 @@
+package dev.keymine.engine.search.level.driver;
+
+import dev.keymine.common.Futures;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.Region;
+import dev.keymine.lattice.enumeration.CandidateEnumerator;
+import dev.keymine.lattice.enumeration.Candidates;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists the candidates of a bounded pass that may still be false. An item is <em>decided</em> once
+ * the cover has all its violations, and every candidate that extends a decided item holds.
+ */
+final class CandidateLister {
+  /** A reducer holds the candidates of several routes, each in a tree. */
+  private static final int POOL_BYTES_PER_CANDIDATE_WORD = 1024;
+
+  /** The driver holds a candidate in this many forms. */
+  private static final int LIST_COPY_COUNT = 4;
+
+  // With more candidates than these allow, their rounds cost more than a search by regions.
+  private static final int MIN_LIMIT = 1 << 18;
+  private static final int CANDIDATES_PER_ROW = 2;
+
+  private static final int SLICE_SIZE = 1024;
+
+  /** The cover is compacted first if this fraction of it is new. */
+  private static final int COMPACTION_DIVISOR = 4;
+
+  private final ClusterSession session;
+  private final SearchState state;
+  private final int level;
+  private final ColumnSet empty;
+
+  /** The right-hand sides of the undecided items by LHS, and none for each other prefix of one. */
+  private final Map<ColumnSet, ColumnSet> undecidedRhs = new HashMap<>();
+
+  /** The sets that the cover had received at its last compaction here. */
+  private long compactedSetCount;
+
+  CandidateLister(ClusterSession session, SearchState state, int level) {
+    this.session = session;
+    this.state = state;
+    this.level = level;
+    empty = state.space.getEmptySet();
+    undecidedRhs.put(empty, state.universe);
+  }
+
+  /** Records that all candidates of the last list are decided, except for {@code items}. */
+  void setUndecided(List<Item> items) {
+    undecidedRhs.clear();
+    for (Item item : items) {
+      undecidedRhs.merge(item.lhs(), item.rhs(), ColumnSet::union);
+      for (int bit : item.lhs().toArray()) {
+        undecidedRhs.putIfAbsent(item.lhs().retainBelow(bit), empty);
+      }
+    }
+  }
+
+  /** Returns the candidates that extend an undecided item, or null if they are too many. */
+  @Nullable List<Item> listCandidates() {
+    List<Item> open = new ArrayList<>();
+    if (undecidedRhs.isEmpty()) {
+      return open;
+    }
+    long limit =
+        Math.min(
+            Math.min(
+                Math.ceilDiv(state.getBatchSize(), LIST_COPY_COUNT),
+                MIN_LIMIT + CANDIDATES_PER_ROW * session.rowCount),
+            session.workers.getMinMemoryBytes()
+                / POOL_BYTES_PER_CANDIDATE_WORD
+                / empty.words().length);
+    if (COMPACTION_DIVISOR * (state.getAddedSetCount() - compactedSetCount)
+        > state.cover.countSets()) {
+      compactedSetCount = state.getAddedSetCount();
+      state.compactCover();
+    }
+    if (!state.canUnpackCover()) {
+      return null;
+    }
+    List<Region> parts =
+        new Region(empty, state.getOpenRegion(level).allowed(), level).splitRegion();
+    AtomicLong freeCount = new AtomicLong(limit);
+    Futures.mapConcurrently(
+            parts.subList(1, parts.size()).reversed(),
+            session.compute.getThreadCount(),
+            part -> listPart(part, freeCount))
+        .forEach(open::addAll);
+    return freeCount.get() < 0 ? null : open;
+  }
+
+  /** Makes {@code freeCount} negative if the candidates of {@code part} exceed it. */
+  private List<Item> listPart(Region part, AtomicLong freeCount) {
+    if (freeCount.get() < 0) {
+      return List.of();
+    }
+    Candidates found =
+        CandidateEnumerator.enumerateCandidates(
+            state.cover, part, freeCount.get(), session.compute);
+    ItemBlock items = found.items();
+    session.statistics.addCount("enumerated_candidates", items.size());
+    if (freeCount.addAndGet(found.overflowed() ? Integer.MIN_VALUE : -items.size()) < 0) {
+      return List.of();
+    }
+    List<List<Item>> slices =
+        new ArrayList<>(Collections.nCopies(Math.ceilDiv(items.size(), SLICE_SIZE), List.of()));
+    session.compute.runAll(slices.size(), i -> slices.set(i, selectOpen(items, i * SLICE_SIZE)));
+    return slices.stream().flatMap(List::stream).toList();
+  }
+
+  private List<Item> selectOpen(ItemBlock items, int start) {
+    List<Item> open = new ArrayList<>();
+    for (int i = start; i < Math.min(start + SLICE_SIZE, items.size()); i++) {
+      Item item = Item.read(items, i);
+      if (item.lhs().size() > state.finished.level()) {
+        ColumnSet rhs = item.rhs().intersect(findUndecidedRhs(empty, item.lhs().toArray(), 0));
+        open.add(new Item(item.lhs(), rhs));
+      }
+    }
+    return state.removeImplied(open);
+  }
+
+  /** Unites the items whose LHS is {@code prefix} with some of {@code bits} from {@code start}. */
+  private ColumnSet findUndecidedRhs(ColumnSet prefix, int[] bits, int start) {
+    ColumnSet rhs = undecidedRhs.get(prefix);
+    if (rhs == null) {
+      return empty;
+    }
+    for (int i = start; i < bits.length && undecidedRhs.size() > 1; i++) {
+      rhs = rhs.union(findUndecidedRhs(prefix.with(bits[i]), bits, i + 1));
+    }
+    return rhs;
+  }
+}

@@ -1,0 +1,229 @@
+package dev.keymine.engine.search.level.driver;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
+import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.engine.search.state.ShuffleSlots;
+import dev.keymine.engine.search.state.StreamFactory;
+import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.engine.shuffle.driver.Wave;
+import dev.keymine.lattice.Item;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes the cover for the left-hand sides of up to {@code level} columns. Each round lists the
+ * open candidates and checks them, on ever more rows, so that few are false when all rows are sent.
+ */
+public final class LevelBoundedSearch {
+  /** The rows that one reducer gets for the first rounds, if it does not get all. */
+  private static final int SAMPLE_ROW_COUNT = 1 << 15;
+
+  private static final int MIN_ROUND_ROW_COUNT = 128;
+  private static final int ROW_GROWTH_BITS = 3;
+  private static final double[] PILOT_SHARES = {1.0 / 2048, 1.0 / 64};
+
+  private final ClusterSession session;
+  private final SearchState state;
+  private final RowSample sample;
+  private final Shuffler shuffler;
+  private final int level;
+  private final AgreeSetBuffer agreeSets;
+  private final NarrowRoutes narrow;
+  private final NearRuleFinder rules;
+  private final CandidateLister lister;
+  private final RoutePlanner planner;
+  private final RouteSearch search;
+
+  /** The open candidates, or null if they are too many. */
+  private @Nullable List<Item> candidates;
+
+  public LevelBoundedSearch(
+      ClusterSession session,
+      SearchState state,
+      RowSample sample,
+      Shuffler shuffler,
+      FingerprintValidator validator,
+      int level) {
+    this.session = session;
+    this.state = state;
+    this.sample = sample;
+    this.shuffler = shuffler;
+
+    this.level = level;
+    agreeSets = new AgreeSetBuffer(state);
+    narrow = new NarrowRoutes(session, state, validator);
+    rules = new NearRuleFinder(session, state, validator);
+    lister = new CandidateLister(session, state, level);
+    planner =
+        new RoutePlanner(state, sample, new StreamFactory(session, state.space), session.rowCount);
+    search = createSearch(shuffler);
+  }
+
+  /**
+   * Returns true once all candidates of the bounded pass hold, or false if they are too many to
+   * list.
+   */
+  public boolean searchLevels() {
+    listCandidates();
+    if (hasCandidates()) {
+      searchOnOneReducer();
+    }
+    for (double share : PILOT_SHARES) {
+      if (hasCandidates() && share * session.rowCount >= 2) {
+        var _ =
+            runOnSlots(
+                planner.splitRoute(createRoot()),
+                (slot, route) -> {
+                  slot.runPilot(route, share);
+                  return route;
+                });
+        listCandidates();
+        decideNearRules();
+      }
+    }
+    for (boolean first = true; hasCandidates(); first = false) {
+      lister.setUndecided(decideCandidates(first));
+      listCandidates();
+      decideNearRules();
+    }
+    return candidates != null;
+  }
+
+  private boolean hasCandidates() {
+    return candidates != null && !candidates.isEmpty();
+  }
+
+  private void listCandidates() {
+    agreeSets.flushSets();
+    shuffler.saveProgress();
+    long startNanos = System.nanoTime();
+    List<Item> listed = lister.listCandidates();
+    candidates = listed;
+    session.log.logDetail(() ->
+        "listed candidates=%d sets=%d list_ms=%d"
+            .formatted(
+                listed == null ? -1 : listed.size(),
+                state.cover.countSets(),
+                (System.nanoTime() - startNanos) / 1_000_000));
+  }
+
+  private void decideNearRules() {
+    if (candidates != null && rules.decideRules(candidates)) {
+      listCandidates();
+    }
+  }
+
+  private Route createRoot() {
+    return new Route(state.space.getEmptySet(), Objects.requireNonNull(candidates), List.of());
+  }
+
+  /** Finishes the bounded pass if one reducer holds all rows, and otherwise refutes on a sample. */
+  private void searchOnOneReducer() {
+    Route route = createRoot();
+    RouteShuffler rows = new RouteShuffler(session, state, sample, shuffler);
+    double rowCount = (double) session.rowCount;
+    double tableBytes = rowCount * rows.getWideBytes(route);
+    double fittingShare = shuffler.getWaveCapacityBytes() / tableBytes;
+    boolean hasAllRows =
+        fittingShare >= 1 && shuffler.chooseReducerCount(rowCount, tableBytes) == 1;
+
+    if (!hasAllRows) {
+      double share = Math.min(fittingShare / 2, SAMPLE_ROW_COUNT / rowCount);
+      int divisor = (int) Math.ceil(1 / share);
+      route = rows.sampleRows(route, divisor);
+      rowCount /= divisor;
+      // The bucket may have a frequent row.
+      if (Arrays.stream(rows.estimateBuckets(route)).sum() > fittingShare * session.rowCount) {
+        return;
+      }
+    }
+    rows.shuffleWholeRows(
+        new RouteShuffler.Rows(List.of(route), new double[] {rowCount}),
+        wave -> searchResidentRows(wave, hasAllRows));
+  }
+
+  private void searchResidentRows(Wave wave, boolean hasAllRows) {
+    long rowCount = wave.getReducerInput(0).getRecordCount(0);
+    int shift = 0;
+    while (rowCount >> (shift + ROW_GROWTH_BITS) >= MIN_ROUND_ROW_COUNT) {
+      shift += ROW_GROWTH_BITS;
+    }
+    for (; hasCandidates() && (shift >= 0 || hasAllRows); shift -= ROW_GROWTH_BITS) {
+      boolean decides = hasAllRows && shift <= 0;
+      Route route = createRoot();
+      WaveChecker checker =
+          search.createChecker(
+              route, decides ? RouteSearch.FINAL_PAIR_LIMIT : RouteSearch.PILOT_PAIR_LIMIT);
+      checker.collectAgreeSets(
+          wave, shift <= 0 ? Integer.MAX_VALUE : (int) (rowCount >> shift), agreeSets);
+      if (decides) {
+        session.statistics.countCandidates(route.candidates().size());
+        lister.setUndecided(search.listUndecided(route, checker));
+      }
+      listCandidates();
+    }
+  }
+
+  /** Checks the candidates on all rows, and returns those that may be undecided. */
+  private List<Item> decideCandidates(boolean relaxes) {
+    List<Item> undecided = new ArrayList<>();
+    List<Route> unrouted = List.of(createRoot());
+    session.statistics.countCandidates(unrouted.getFirst().candidates().size());
+    while (!unrouted.isEmpty()) {
+      List<Function<RouteSearch, RouteSearch.Remainder>> steps = new ArrayList<>();
+
+      for (Route whole : unrouted) {
+        for (Route route : planner.splitRoute(whole)) {
+          // Senders merge the rows of a narrow check, so it alone copes with a heavy LHS.
+          boolean spreads = !route.columns().equals(whole.columns());
+          if (narrow.replaceRoute(
+              route, spreads ? search.estimateBytes(route) : Double.POSITIVE_INFINITY)) {
+            undecided.addAll(route.candidates());
+          } else {
+
+            steps.add(slot -> slot.decideRoute(route, relaxes, spreads));
+          }
+        }
+      }
+      unrouted = new ArrayList<>();
+      for (RouteSearch.Remainder remainder : runOnSlots(steps, (slot, step) -> step.apply(slot))) {
+        undecided.addAll(remainder.undecided());
+        if (remainder.heavyRows() != null) {
+          session.statistics.addCount("heavy_routes", 1);
+          unrouted.add(MinorityRowSearch.reduceRoute(session, state, remainder.heavyRows()));
+        }
+      }
+    }
+    narrow.runQueuedChecks();
+    return undecided;
+  }
+
+  private <T, R> List<R> runOnSlots(List<T> inputs, BiFunction<RouteSearch, T, R> step) {
+    Queue<Shuffler> idleSlots = new ConcurrentLinkedQueue<>(shuffler.createExtraSlots());
+    return ShuffleSlots.mapConcurrently(
+        inputs,
+        idleSlots.size(),
+        input -> {
+          Shuffler slot = idleSlots.remove();
+          try {
+            return step.apply(createSearch(slot), input);
+          } finally {
+            idleSlots.add(slot);
+          }
+        });
+  }
+
+  private RouteSearch createSearch(Shuffler slot) {
+    return new RouteSearch(
+        session, state, level, new RouteShuffler(session, state, sample, slot), agreeSets);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.keymine.engine.search.level.driver;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.search.fingerprint.driver.Check;
+import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
+import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.lattice.Item;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Replaces routes by narrow checks. Not thread-safe. */
+final class NarrowRoutes {
+  /** A check costs as much as this many bytes of a route, with the round that it may add. */
+  private static final int CHECK_BYTES = 5;
+
+  private final ClusterSession session;
+  private final SearchState state;
+  private final FingerprintValidator validator;
+
+  private final List<Check> checks = new ArrayList<>();
+
+  /** Cleared if hash collisions keep the checks from deciding anything. */
+  private boolean productive = true;
+
+  NarrowRoutes(ClusterSession session, SearchState state, FingerprintValidator validator) {
+    this.session = session;
+    this.state = state;
+    this.validator = validator;
+  }
+
+  /**
+   * Queues a check for each candidate of {@code route} if those cost at most {@code rowBytes} for
+   * each row of the table, and returns whether it has.
+   */
+  boolean replaceRoute(Route route, double rowBytes) {
+    boolean allowed =
+        session.config.shuffleMode() != SearchConfig.ShuffleMode.WIDE
+            || Double.isInfinite(rowBytes);
+    if (!productive || !allowed || (double) CHECK_BYTES * route.candidates().size() > rowBytes) {
+      return false;
+    }
+    session.statistics.addCount("replaced_routes", 1);
+    for (Item item : route.candidates()) {
+      Item basis = new Item(item.lhs(), Route.reduceRhs(state, item.rhs()));
+      checks.add(validator.createCheck(basis, /* tentative= */ false));
+    }
+    return true;
+  }
+
+  void runQueuedChecks() {
+    productive &= checks.isEmpty() || validator.runChecks(List.copyOf(checks));
+    checks.clear();
+  }
+}

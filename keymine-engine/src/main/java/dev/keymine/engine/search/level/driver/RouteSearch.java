@@ -1,0 +1,155 @@
+package dev.keymine.engine.search.level.driver;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.engine.search.state.StreamFactory;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the candidates of routes, on one slot. */
+final class RouteSearch {
+  /** The reported violations of a candidate and reducer, if a round only refutes. */
+  static final int PILOT_PAIR_LIMIT = 16;
+
+  /** The same, if a round also decides the extensions of the candidate. */
+  static final int FINAL_PAIR_LIMIT = 1 << 16;
+
+  /** The share of the pairs on which a projection is planned. */
+  private static final double TRIAL_SHARE = 1.0 / 256;
+
+  /** With a larger share of the table in one bucket, a trial misses too many candidate pairs. */
+  private static final double MAX_TRIED_BUCKET_SHARE = 1.0 / 128;
+
+  /** What a further scan and a shuffle of a few rows cost, as bytes of each record. */
+  private static final int SCAN_BYTES = 4;
+
+  private final ClusterSession session;
+  private final SearchState state;
+  private final int level;
+  private final RouteShuffler shuffler;
+  private final AgreeSetBuffer agreeSets;
+  private final StreamFactory streams;
+
+  /**
+   * What is left of a route.
+   *
+   * @param heavyRows the same candidates on the rows that no reducer could take, or null
+   */
+  record Remainder(List<Item> undecided, @Nullable Route heavyRows) {}
+
+  RouteSearch(
+      ClusterSession session,
+      SearchState state,
+      int level,
+      RouteShuffler shuffler,
+      AgreeSetBuffer agreeSets) {
+    this.agreeSets = agreeSets;
+    this.session = session;
+    this.state = state;
+    this.level = level;
+    this.shuffler = shuffler;
+    streams = new StreamFactory(session, state.space);
+  }
+
+  /** Refutes candidates on the whole rows of a {@code share} of the buckets. */
+  void runPilot(Route route, double share) {
+    session.statistics.addCount("pilot_routes", 1);
+    var _ =
+        checkWholeRows(
+            shuffler.selectPilot(route, shuffler.estimateBuckets(route), share), PILOT_PAIR_LIMIT);
+  }
+
+  /** Returns the cost of {@link #decideRoute} as bytes for each row of the table. */
+  double estimateBytes(Route route) {
+    int recordBytes =
+        new ProjectedSearch(session, state, shuffler, route).createExactProjection().getBitCount()
+            / Byte.SIZE;
+    double rowCount = Arrays.stream(shuffler.estimateBuckets(route)).sum();
+    return SCAN_BYTES + recordBytes * rowCount / session.rowCount;
+  }
+
+  /**
+   * Decides or refutes the candidates of {@code route}.
+   *
+   * @param relaxes whether a projection may lack bits, which can leave a candidate as it was
+   * @param splitsHeavyRows whether heavy buckets are left out
+   */
+  Remainder decideRoute(Route route, boolean relaxes, boolean splitsHeavyRows) {
+    session.statistics.addCount("candidate_routes", 1);
+    double[] rowCounts = shuffler.estimateBuckets(route);
+    BucketFilter heavy = splitsHeavyRows ? shuffler.removeHeavyBuckets(route, rowCounts) : null;
+    return new Remainder(
+        decideBuckets(route, rowCounts, relaxes), heavy == null ? null : route.addFilter(heavy));
+  }
+
+  /**
+   * Returns the undecided candidates. Of many rows, only the candidate pairs of a projection are
+   * sent whole.
+   */
+  private List<Item> decideBuckets(Route route, double[] rowCounts, boolean relaxes) {
+    double wideBytes = shuffler.getWideBytes(route);
+    if (Arrays.stream(rowCounts).sum() * wideBytes < (double) session.config.minPilotBytes()) {
+      return checkWholeRows(new RouteShuffler.Rows(List.of(route), rowCounts), FINAL_PAIR_LIMIT);
+    }
+    double maxRowCount =
+        Math.max(
+            (double) session.config.minHeavyRowCount(), MAX_TRIED_BUCKET_SHARE * session.rowCount);
+    ProjectedSearch projected = new ProjectedSearch(session, state, shuffler, route);
+    Projection projection =
+        relaxes && Arrays.stream(rowCounts).allMatch(count -> count <= maxRowCount)
+            ? projected.planProjection(shuffler.selectPilot(route, rowCounts, TRIAL_SHARE))
+            : projected.createExactProjection();
+    ProjectedSearch.Outcome outcome = projected.findCandidatePairs(rowCounts, projection);
+    List<Item> undecided = new ArrayList<>(outcome.undecided());
+    if (outcome.candidatePairs() != null) {
+      double[] candidatePairCounts =
+          shuffler.estimateBuckets(outcome.candidatePairs(), rowCounts.length);
+      Arrays.setAll(
+          candidatePairCounts, bucket -> Math.min(candidatePairCounts[bucket], rowCounts[bucket]));
+      undecided.addAll(
+          checkWholeRows(
+              new RouteShuffler.Rows(List.of(outcome.candidatePairs()), candidatePairCounts),
+              FINAL_PAIR_LIMIT));
+    }
+    return undecided;
+  }
+
+  /** Returns a checker of whole rows. One violation suffices for an LHS without extensions. */
+  WaveChecker createChecker(Route route, int pairLimit) {
+    ColumnSet columns = streams.getWideColumns(route.columns());
+    return new WaveChecker(
+        session,
+        state,
+        route,
+        columns,
+        shuffler.createProjection(columns),
+        item -> item.lhs().size() < level ? pairLimit : 1);
+  }
+
+  /** Returns the refuted candidates whose extensions a checker of whole rows has not decided. */
+  List<Item> listUndecided(Route route, WaveChecker checker) {
+    List<Item> undecided = new ArrayList<>();
+    checker
+        .getAbandonedRhs()
+        .forEach((index, rhs) -> {
+          ColumnSet lhs = route.candidates().get(index).lhs();
+          if (lhs.size() < level) {
+            undecided.add(new Item(lhs, rhs));
+          }
+        });
+    return undecided;
+  }
+
+  private List<Item> checkWholeRows(RouteShuffler.Rows rows, int pairLimit) {
+    Route route = rows.routes().getFirst();
+    WaveChecker checker = createChecker(route, pairLimit);
+    shuffler.shuffleWholeRows(
+        rows, wave -> checker.collectAgreeSets(wave, Integer.MAX_VALUE, agreeSets));
+    return listUndecided(route, checker);
+  }
+}

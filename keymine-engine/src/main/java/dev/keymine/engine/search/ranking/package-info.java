@@ -1,0 +1,4 @@
+/**
+ * The driver's measurements after the search, by which real items are told from accidental ones.
+ */
+package dev.keymine.engine.search.ranking;

@@ -1,0 +1,81 @@
+package dev.keymine.engine.search.region.driver;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.SendQueue;
+import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.search.region.protocol.MeasureGroups;
+import dev.keymine.engine.search.region.round.RegionTask;
+import dev.keymine.engine.search.state.SearchSpace;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.lattice.ColumnSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
+/**
+ * What one scan of all rows proves about the heavy buckets of a task.
+ *
+ * @param columns those on which any two of these rows agree if they agree on the route
+ * @param hasLightValues whether the buckets have more values of the route than there are buckets
+ */
+record HeavyConstants(ColumnSet columns, boolean hasLightValues) {
+  /** Tests {@code candidates} on the rows of {@code task}, whose last filter has the buckets. */
+  static HeavyConstants findConstants(
+      ClusterSession session, SearchSpace space, RegionTask task, ColumnSet candidates) {
+    BucketFilter heavy = task.scope().getLast();
+    long bucketCount =
+        IntStream.range(0, heavy.selectedBuckets().length)
+            .filter(bucket -> heavy.selectedBuckets()[bucket])
+            .count();
+    if (bucketCount > MeasureGroups.MAX_GROUP_COUNT) {
+      return new HeavyConstants(space.getEmptySet(), false);
+    }
+    Map<Long, long[]> codesByKey =
+        session.table.retryAttempt(() ->
+            scanTable(
+                session, task, space.getRepresentatives(candidates, session.table.getEncoding())));
+    ColumnSet columns = space.getEmptySet();
+    int[] bits = candidates.toArray();
+    for (int i = 0; i < bits.length && codesByKey.size() <= MeasureGroups.MAX_GROUP_COUNT; i++) {
+      int field = i;
+      if (codesByKey.values().stream().allMatch(codes -> isAgreement(session, codes[field]))) {
+        columns = columns.with(bits[i]);
+      }
+    }
+    return new HeavyConstants(columns, codesByKey.size() > bucketCount);
+  }
+
+  private static boolean isAgreement(ClusterSession session, long code) {
+    return code != MeasureGroups.VARYING
+        && !(session.options.nullsDistinct() && code == EncodedShard.NULL_CODE);
+  }
+
+  private static Map<Long, long[]> scanTable(
+      ClusterSession session, RegionTask task, int[] columnIndexes) {
+    Queue<MeasureGroups.Reply> replies = new ConcurrentLinkedQueue<>();
+    session.stages.scanTable(
+        session.table.holders.getShardIndexesByWorker(),
+        SendQueue.Ticket.UNQUEUED,
+        (workerId, partIds) ->
+            session
+                .client
+                .getTransport()
+                .call(
+                    workerId,
+                    new MeasureGroups(
+                        session.tag,
+                        session.table.getEncoding().id(),
+                        partIds,
+                        task.scope(),
+                        task.scope().getLast().key(),
+                        columnIndexes)),
+        replies::add);
+    Map<Long, long[]> codesByKey = new HashMap<>();
+    for (MeasureGroups.Reply reply : replies) {
+      reply.codesByKey().forEach((key, codes) -> MeasureGroups.addGroup(codesByKey, key, codes));
+    }
+    return codesByKey;
+  }
+}

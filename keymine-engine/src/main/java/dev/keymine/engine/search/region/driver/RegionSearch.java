@@ -1,0 +1,112 @@
+package dev.keymine.engine.search.region.driver;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
+import dev.keymine.engine.search.region.round.RegionTask;
+import dev.keymine.engine.search.region.round.WaveSearch;
+import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.engine.search.state.StreamFactory;
+import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.engine.shuffle.driver.ShufflePlan;
+import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.kernel.region.PairRegion;
+import dev.keymine.lattice.ColumnSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/** Completes the negative cover for regions of the lattice, on whole rows. */
+public final class RegionSearch {
+  /** Shuffling a row costs about as much as this many splits of a row or comparisons of a pair. */
+  public static final int WORK_PER_SHUFFLED_ROW = 64;
+
+  /** On resident rows, the next pivot starts while the last threads finish the one before. */
+  private static final int MIN_RESIDENT_SLOT_COUNT = 2;
+
+  /** Beyond that, a pivot keeps this many threads busy, and may need this much of the pool. */
+  private static final int THREADS_PER_SLOT = 5;
+
+  private static final long BYTES_PER_SLOT = 1L << 30;
+
+  private final ClusterSession session;
+  private final SearchState state;
+  private final Shuffler shuffler;
+  private final StreamFactory streams;
+  private final FingerprintValidator narrow;
+  private final RegionTaskShuffler wide;
+
+  public RegionSearch(
+      ClusterSession session, SearchState state, RowSample sample, Shuffler shuffler) {
+    this.session = session;
+    this.state = state;
+    this.shuffler = shuffler;
+    streams = new StreamFactory(session, state.space);
+    narrow = new FingerprintValidator(session, state, sample, shuffler, streams);
+    wide = new RegionTaskShuffler(session, state, sample, narrow);
+  }
+
+  public FingerprintValidator getFingerprintValidator() {
+    return narrow;
+  }
+
+  /** Refutes every dependency on {@code lhs} that does not hold. */
+  public void searchLhs(ColumnSet lhs) {
+    ColumnSet empty = state.space.getEmptySet();
+    ColumnSet path = state.space.computeClosure(lhs);
+    PairRegion region = new PairRegion(path, empty, empty, state.cover.getRhs().minus(path), 0);
+    // A region without branches leaves no split.
+    var _ = wide.searchTask(new RegionTask(region, lhs, List.of()), /* balanced= */ true, shuffler);
+  }
+
+  /**
+   * Searches the pivots of {@code root} while the listener accepts them, and returns whether all
+   * are finished.
+   */
+  public boolean searchPivots(Supplier<PairRegion> root, RegionScheduler.Listener listener) {
+    ColumnSet empty = state.space.getEmptySet();
+    StreamPlan stream =
+        streams.createWideStream(empty, streams.createRouteKey(empty), List.of(), null);
+    double tableBytes = session.rowCount * stream.layout().getPlannedBytes();
+    if (shuffler.chooseReducerCount((double) session.rowCount, tableBytes) > 1
+        || tableBytes > shuffler.getWaveCapacityBytes()
+        || state.pairScope != null) {
+      return new RegionScheduler(createSplit(root.get()), wide::searchTask, listener)
+          .searchPivots(shuffler.createRegionSlots());
+    }
+    if (createSplit(root.get()).countTasks() == 0) {
+      return true;
+    }
+    // One reducer holds all rows, so a single shuffle serves every pivot.
+    session.statistics.addCount("resident_searches", 1);
+    AtomicBoolean finished = new AtomicBoolean();
+    shuffler.shuffleRows(
+        new ShufflePlan(List.of(stream), new double[] {tableBytes}, 1),
+        wave -> {
+          WaveSearch rows = new WaveSearch(session, state, wave, 0, streams.getWideColumns(empty));
+          RegionScheduler.TaskSearch search =
+              (task, _, _) -> {
+                rows.searchTask(task, /* sliced= */ false);
+                return null;
+              };
+          finished.set(
+              new RegionScheduler(createSplit(root.get()), search, listener)
+                  .searchPivots(Collections.nCopies(countResidentSlots(), shuffler)));
+        });
+    return finished.get();
+  }
+
+  private int countResidentSlots() {
+    long count =
+        Math.min(
+            session.workers.getMaxThreadCount() / THREADS_PER_SLOT,
+            session.workers.getMinMemoryBytes() / BYTES_PER_SLOT);
+    return Math.max(MIN_RESIDENT_SLOT_COUNT, (int) count);
+  }
+
+  private RegionSplit createSplit(PairRegion root) {
+    return new RegionSplit(
+        state, new RegionTask(root, root.path(), List.of()), root.allowed().toArray());
+  }
+}

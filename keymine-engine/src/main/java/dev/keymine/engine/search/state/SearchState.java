@@ -1,0 +1,411 @@
+package dev.keymine.engine.search.state;
+
+import dev.keymine.engine.cover.CoverCompactor;
+import dev.keymine.engine.cover.CoverReader;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.Deadlines;
+import dev.keymine.engine.incremental.protocol.WitnessPage;
+import dev.keymine.engine.result.ResultBuilder;
+import dev.keymine.engine.search.region.protocol.ValidateRows;
+import dev.keymine.engine.search.region.worker.BranchPlanner.Branch;
+import dev.keymine.kernel.record.Witnesses;
+import dev.keymine.kernel.region.PairRegion;
+import dev.keymine.lattice.ClosureIndex;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.lattice.MaximalSetFilter;
+import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.PackedSets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the driver knows about one search space: which candidates are refuted, and which hold. While
+ * slots run, only the methods that say so may be called outside {@link #callExclusively}.
+ */
+public final class SearchState {
+  /**
+   * The memory of a candidate on the driver, or of a witness on a reducer, for each word of a set.
+   */
+  private static final int BYTES_PER_SET_WORD = 128;
+
+  /** The memory of unpacked sets as a multiple of their size, since compaction copies them. */
+  public static final int COVER_COPY_COUNT = 5;
+
+  /**
+   * The driver's memory for each word of a reported set: it is packed, and several slots report.
+   */
+  private static final int BYTES_PER_REPORTED_WORD = 32;
+
+  /** The share of the driver's memory for packed sets. */
+  private static final double PACKED_MEMORY_SHARE = 0.6;
+
+  /** The driver compacts this many sets in a few CPU seconds. */
+  private static final long MAX_DRIVER_COMPACTION_SET_COUNT = 1 << 22;
+
+  public final SearchSpace space;
+  public final NegativeCover cover;
+  public final CoverReader reader;
+  public final ColumnSet universe;
+
+  /** Set by the search's history before any check, if the job leaves a baseline. */
+  public @Nullable WitnessSink witnessSink;
+
+  /** Set by the search's history before any check, if a baseline spares it the old pairs. */
+  public @Nullable PairScope pairScope;
+
+  /** Meaningful once the columns are reduced. */
+  public volatile FinishedRegions finished = FinishedRegions.LEVEL_ONE;
+
+  private final ClusterSession session;
+  private final boolean reduced;
+  private final int targetLevel;
+  private final long memoryBytes;
+  private final int maxListSize;
+  private final CoverCompactor compactor;
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final AtomicLong addedSetCount = new AtomicLong();
+  private final AtomicLong work = new AtomicLong();
+
+  /** Items that hold on all rows. */
+  private final ClosureIndex verifiedItems;
+
+  /** Items whose violations are in the cover, up to {@link #getExtensionLimit}. */
+  private final List<Item> decidedItems = new ArrayList<>();
+
+  private final Map<ColumnSet, LhsStatistics> lhsStatistics = new LinkedHashMap<>();
+
+  /** Until the columns are {@code reduced}, even a search for keys needs every right-hand side. */
+  public SearchState(ClusterSession session, SearchSpace space, boolean reduced, long memoryBytes) {
+    this.session = session;
+    this.space = space;
+    this.reduced = reduced;
+    this.memoryBytes = memoryBytes;
+    targetLevel = computeTargetLevel(session);
+    universe = space.getUniverse();
+    verifiedItems = new ClosureIndex(universe, List.of());
+    maxListSize = session.config.maxUnpackedSetCount();
+    cover =
+        new NegativeCover(
+            reduced && session.options.keysOnly() ? getKeySet() : universe, maxListSize);
+    compactor = new CoverCompactor(session, cover);
+    reader = new CoverReader(session, cover, compactor);
+  }
+
+  /** Returns the deepest level that the job asks for, or {@link PairRegion#UNLIMITED}. */
+  public static int computeTargetLevel(ClusterSession session) {
+    int maxLhs = session.options.maxLhs();
+    return maxLhs < 0 || maxLhs >= session.options.selectColumns(session.snapshot.schema()).length
+        ? PairRegion.UNLIMITED
+        : maxLhs;
+  }
+
+  /** Returns whether levels 0 and 1 are decided, and the columns are merged into classes. */
+  public boolean hasReducedColumns() {
+    return reduced;
+  }
+
+  /** Runs {@code task} while no other thread uses this state. */
+  public <T> T callExclusively(Supplier<T> task) {
+    lock.lock();
+    try {
+      return task.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Runs {@code task} exclusively, unless another thread uses this state. */
+  public void runIfUnused(Runnable task) {
+    if (lock.tryLock()) {
+      try {
+        task.run();
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  /** Returns the left-hand sides of up to {@code level} columns that are not finished. */
+  public PairRegion getOpenRegion(int level) {
+    ColumnSet columns = space.getRepeatingColumns();
+    PairRegion region = PairRegion.createRoot(columns, cover.getRhs(), level);
+    for (int pivot : columns.minus(finished.selectOpenColumns(columns, level)).toArray()) {
+      region = region.removeColumn(pivot);
+    }
+    return region;
+  }
+
+  /** Returns how many candidates are enumerated at once. */
+  public int getBatchSize() {
+    return Math.clamp(countFittingSets(memoryBytes), 1, session.config.maxBatchSize());
+  }
+
+  /**
+   * Returns how many agree sets each of {@code reducerCount} reducers may report in one round. A
+   * round that spends its budget is repeated, with twice as much.
+   */
+  public int getWitnessBudget(int reducerCount, int repeatCount) {
+    long totalCount =
+        (long)
+            Math.min(
+                (double) memoryBytes / BYTES_PER_REPORTED_WORD / universe.words().length,
+                Math.scalb((double) session.config.witnessBudget(), repeatCount));
+    return (int)
+        Math.max(
+            1,
+            Math.min(
+                totalCount / reducerCount,
+                countFittingSets(session.workers.getMinMemoryBytes() / 4)));
+  }
+
+  private long countFittingSets(long bytes) {
+    return bytes / BYTES_PER_SET_WORD / universe.words().length;
+  }
+
+  private long countUnpackedCapacity() {
+    return memoryBytes / COVER_COPY_COUNT / Long.BYTES / universe.words().length;
+  }
+
+  /**
+   * Returns whether the driver has the memory for {@link NegativeCover#getSets} or for an
+   * enumerator on the whole cover. Thread-safe.
+   */
+  public boolean canUnpackCover() {
+    return cover.countSets() <= countUnpackedCapacity();
+  }
+
+  /** Thread-safe. */
+  public void addAgreeSets(long[][] agreeSets) {
+    extendCover(agreeSets[0].length, () -> cover.addAll(agreeSets, session.compute));
+  }
+
+  /** Adds the sets of {@code parts}, each of which has no redundant sets. Thread-safe. */
+  public void addPackedSets(List<PackedSets> parts) {
+    PackedSets all = PackedSets.concatenate(universe.words().length, parts);
+    boolean compacted = parts.size() == 1;
+    if (all.countSets() > maxListSize / 4) {
+      extendCover(all.countSets(), () -> cover.addPacked(all, compacted));
+      return;
+    }
+    long[][] sets = all.unpackSets(session.compute);
+    addAgreeSets(
+        compacted ? sets : MaximalSetFilter.retainMaximal(sets, cover.getRhs(), session.compute));
+  }
+
+  private void extendCover(long setCount, Runnable addSets) {
+    session.statistics.addCount("agree_sets", setCount);
+    boolean fits =
+        session.statistics.measureTime(
+            "cover_microseconds",
+            () -> {
+              addSets.run();
+              compactor.compactGrownRuns();
+              return fitsMemory();
+            });
+    addedSetCount.addAndGet(setCount);
+    if (!fits) {
+      compactCover();
+      if (!fitsMemory()) {
+        throw new ResultTooLargeException();
+      }
+    }
+  }
+
+  /** A packed cover also needs the memory to unpack a selection, and to be enumerated. */
+  private boolean fitsMemory() {
+    return canUnpackCover()
+        || (countUnpackedCapacity() >= reader.getMaxSelectionCount()
+            && cover.getContents().getPackedSets().countBytes() <= PACKED_MEMORY_SHARE * memoryBytes
+            && ResultBuilder.fitsPool(cover, session.context.config().memoryBytes()));
+  }
+
+  /** Removes nearly all redundant sets from the cover. Thread-safe. */
+  public void compactCover() {
+    compactor.compactAll();
+    session.log.logDetail(() ->
+        "cover sets=%d packed_bytes=%d"
+            .formatted(cover.countSets(), cover.getContents().getPackedSets().countBytes()));
+  }
+
+  /**
+   * As {@link #compactCover}, but also across highest members if the driver can afford that. A few
+   * redundant sets can multiply the work of an enumeration. No slot may be running.
+   */
+  public void compactCoverForEnumeration() {
+    compactCover();
+    if (cover.countSets() <= MAX_DRIVER_COMPACTION_SET_COUNT && canUnpackCover()) {
+      cover.compactRuns(session.compute);
+    }
+  }
+
+  /** Returns the number of sets that the cover has received, kept or not. Thread-safe. */
+  public long getAddedSetCount() {
+    return addedSetCount.get();
+  }
+
+  /** See {@link CoverReader#selectSets}. Thread-safe. */
+  public long[][] selectSets(PairRegion region) {
+    return reader.selectSets(region, countUnpackedCapacity());
+  }
+
+  /** See {@link CoverReader#selectPackedSets}. Thread-safe. */
+  public PackedSets selectPackedSets(PairRegion region) {
+    return reader.selectPackedSets(region, countUnpackedCapacity());
+  }
+
+  /** See {@link CoverReader#planBranches}. Thread-safe. */
+  public List<Branch> planBranches(PairRegion region, int[] order) {
+    return reader.planBranches(region, order, space.closures());
+  }
+
+  /** Counts work in the unit of {@link ValidateRows.Reply#workCount}. Thread-safe. */
+  public void addWork(long workCount) {
+    work.addAndGet(workCount);
+    session.statistics.addCount("search_work", workCount);
+  }
+
+  public long getWork() {
+    return work.get();
+  }
+
+  /** Returns the table columns that the digests of witnesses cover, or null if none are needed. */
+  public int @Nullable [] findDigestColumnIndexes() {
+    return witnessSink == null ? null : witnessSink.getDigestColumnIndexes();
+  }
+
+  /** Returns where a reducer stores its witnesses, or null if none are needed. */
+  public WitnessPage.@Nullable Target findWitnessTarget() {
+    return witnessSink == null ? null : witnessSink.getTarget();
+  }
+
+  public boolean isUnrefuted(Item item) {
+    return cover.findUnrefuted(item.lhs()).containsAll(item.rhs());
+  }
+
+  /** Records the rows behind some agree sets, without adding those to the cover. Thread-safe. */
+  public void recordWitnesses(Witnesses witnesses) {
+    if (witnessSink != null) {
+      witnessSink.addWitnesses(witnesses);
+    }
+  }
+
+  /** Returns the parts of unrefuted {@code candidates} that are not known to hold. */
+  public List<Item> removeImplied(List<Item> candidates) {
+    List<Item> open = new ArrayList<>();
+    for (Item candidate : candidates) {
+      ColumnSet rhs = candidate.rhs().minus(deriveColumns(candidate, verifiedItems, decidedItems));
+      if (!rhs.isEmpty()) {
+        open.add(new Item(candidate.lhs(), rhs));
+      }
+    }
+    return open;
+  }
+
+  /**
+   * Returns what the LHS of the unrefuted {@code candidate} determines, if the {@code verified}
+   * items hold and the cover has all violations of the {@code decided} ones. A pair that violates
+   * the candidate agrees on everything that its LHS determines. It would therefore violate a
+   * decided item within those columns that has the same RHS, and be in the cover. The derivation
+   * stops once it has the whole RHS.
+   */
+  public ColumnSet deriveColumns(Item candidate, ClosureIndex verified, List<Item> decided) {
+    Deadlines.throwIfInterrupted();
+    int lhsSize = candidate.lhs().size();
+    ColumnSet closure = candidate.lhs();
+    ColumnSet previous;
+    do {
+      previous = verified.computeClosure(closure, candidate.rhs());
+      closure = previous;
+      for (Item item : decided) {
+        if (closure.containsAll(item.lhs()) && lhsSize <= getExtensionLimit()) {
+          closure =
+              closure.union(item.isKey() ? candidate.rhs() : item.rhs().intersect(candidate.rhs()));
+        }
+      }
+    } while (!closure.equals(previous));
+    return closure;
+  }
+
+  /**
+   * Returns the largest LHS size of a candidate that a decided item may decide, and so by how many
+   * columns the search for its violations must extend its LHS. The item's own LHS is not
+   * subtracted, because a candidate may determine it without containing it.
+   */
+  public int getExtensionLimit() {
+    return targetLevel;
+  }
+
+  /** Returns the right-hand side of a key. */
+  public ColumnSet getKeySet() {
+    return space.getEmptySet().with(ItemBlock.KEY_BIT);
+  }
+
+  public List<Item> getDecidedItems() {
+    return Collections.unmodifiableList(decidedItems);
+  }
+
+  /** Returns a number that grows with each item that is verified or decided. */
+  public int getProvenItemCount() {
+    return verifiedItems.getItems().size() + decidedItems.size();
+  }
+
+  /** Records that a check of {@code item} has found no violation. */
+  public void addChecked(Item item) {
+    if (item.isKey()) {
+      addDecided(item);
+    } else {
+      addVerified(item);
+    }
+  }
+
+  /** Adds items that were decided under a cover whose sets this one has. */
+  public void restoreDecided(List<Item> items) {
+    decidedItems.addAll(items);
+  }
+
+  public ColumnSet computeClosure(ColumnSet lhs) {
+    return verifiedItems.computeClosure(lhs, universe);
+  }
+
+  public List<Item> getVerifiedItems() {
+    return verifiedItems.getItems();
+  }
+
+  public void addVerified(Item item) {
+    if (!item.rhs().isEmpty()) {
+      verifiedItems.addItem(item);
+    }
+  }
+
+  /**
+   * Records that the cover has all violations of {@code item}, up to {@link #getExtensionLimit}.
+   * Every equal pair violates a key.
+   */
+  public void addDecided(Item item) {
+    ColumnSet rhs = item.isKey() ? cover.getRhs() : item.rhs();
+    decidedItems.add(item);
+    addVerified(new Item(item.lhs(), cover.findUnrefuted(item.lhs()).intersect(rhs)));
+  }
+
+  public void recordDistinctCount(ColumnSet lhs, long distinctCount, boolean exact) {
+    LhsStatistics previous = lhsStatistics.get(lhs);
+    if (previous == null || !previous.exact()) {
+      lhsStatistics.put(lhs, new LhsStatistics(lhs.toArray(), distinctCount, exact));
+    }
+  }
+
+  public Map<ColumnSet, LhsStatistics> getLhsStatistics() {
+    return Collections.unmodifiableMap(lhsStatistics);
+  }
+}

@@ -1,0 +1,58 @@
+package dev.keymine.engine.search.state;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.incremental.driver.BaselineClient;
+import dev.keymine.engine.incremental.protocol.ColumnMapping;
+import dev.keymine.engine.incremental.protocol.WitnessPage;
+import dev.keymine.kernel.record.Witnesses;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ItemBlock;
+import java.util.Arrays;
+
+/**
+ * Records the rows behind the agree sets of one search space, for the job's baseline. Thread-safe.
+ */
+public final class WitnessSink {
+  private final ColumnMapping mapping;
+  private final BaselineClient baselines;
+  private final ClusterSession session;
+  private final SearchSpace space;
+
+  /** The columns that no other one determines, less the unique ones. Every wide record has them. */
+  private final ColumnSet digestColumns;
+
+  public WitnessSink(
+      ClusterSession session, SearchSpace space, ColumnMapping mapping, BaselineClient baselines) {
+    this.session = session;
+    this.space = space;
+    this.mapping = mapping;
+    this.baselines = baselines;
+    ColumnSet repeated =
+        space.getUniverse().without(ItemBlock.KEY_BIT).minus(space.uniqueColumns());
+    ColumnSet roots = repeated;
+    for (int bit : repeated.toArray()) {
+      roots = roots.minus(space.closures().get(bit).without(bit));
+    }
+    digestColumns = roots;
+  }
+
+  /** Returns the table indexes of the columns that a row's digest covers. */
+  public int[] getDigestColumnIndexes() {
+    return Arrays.stream(space.getRepresentatives(digestColumns, session.table.getEncoding()))
+        .sorted()
+        .toArray();
+  }
+
+  WitnessPage.Target getTarget() {
+    return new WitnessPage.Target(
+        baselines.getKey(), session.table.getEncoding().id(), getDigestColumnIndexes(), mapping);
+  }
+
+  /** Stores witnesses that the driver has found on its own worker. */
+  void addWitnesses(Witnesses witnesses) {
+    if (witnesses.size() > 0) {
+      baselines.writePages(
+          session.context.config().workerId(), getTarget().createRequest(witnesses));
+    }
+  }
+}

@@ -1,8 +1,0 @@
-package dev.keymine.engine.validation.protocol;
-
-import dev.keymine.engine.job.JobTag;
-import dev.keymine.rpc.Acknowledgement;
-import dev.keymine.rpc.Request;
-
-/** Releases the records that {@link SortFingerprints} has kept for {@code waveId}. */
-public record ReleaseFingerprints(JobTag tag, long waveId) implements Request<Acknowledgement> {}

@@ -1,0 +1,42 @@
+package dev.keymine.engine.rule.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.storage.file.SharedDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExternalSorterTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 10, 1 << 17, 1 << 30})
+  void sortsInUnsignedOrderForTwoIterators(long memoryBytes, @TempDir Path directory)
+      throws IOException {
+    SplittableRandom random = new SplittableRandom(memoryBytes);
+    List<byte[]> expected = new ArrayList<>();
+    try (ExternalSorter sorter = new ExternalSorter(new SharedDisk(directory), memoryBytes)) {
+      for (int i = 0; i < 20_000; i++) {
+        // Many records are prefixes of others, and some are longer than a read buffer.
+        byte[] record = new byte[random.nextInt(i % 100 == 0 ? 2000 : 14)];
+        for (int j = 0; j < record.length; j++) {
+          record[j] = (byte) (random.nextInt(4) == 0 ? random.nextInt(-1, 2) : 0);
+        }
+        expected.add(record);
+        sorter.addRecord(record);
+      }
+      expected.sort(Arrays::compareUnsigned);
+      List<Iterator<byte[]>> iterators = List.of(sorter.iterator(), sorter.iterator());
+      for (byte[] record : expected) {
+        iterators.forEach(iterator -> assertThat(iterator.next()).isEqualTo(record));
+      }
+      assertThat(iterators).noneMatch(Iterator::hasNext);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.keymine.kernel.record;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.Hashes;
+import dev.keymine.lattice.SetList;
+import java.util.Arrays;
+
+/**
+ * Agree sets, each with a digest of each of the two rows that it came from. A later job finds the
+ * rows again by their digests and compares their codes, so a collision only loses a witness.
+ *
+ * @param agreeSets word-major
+ */
+public record Witnesses(long[][] agreeSets, long[] firstDigests, long[] secondDigests) {
+  public int size() {
+    return firstDigests.length;
+  }
+
+  /**
+   * Compares each row of {@code first} with the row of {@code second} at the same position. Bit
+   * {@code i + 1} of an agree set stands for the table column {@code columnIndexes[i]}.
+   */
+  public static Witnesses compareRows(
+      CodeSource first,
+      CodeSource second,
+      int[] columnIndexes,
+      int[] digestColumnIndexes,
+      boolean nullsDistinct) {
+    int count = first.getRowCount();
+    Witnesses pairs =
+        new Witnesses(
+            new long[columnIndexes.length / Long.SIZE + 1][count],
+            new long[count],
+            new long[count]);
+    long unequalCode = nullsDistinct ? CodeSource.NULL_CODE : -1;
+    for (int bit = 1; bit <= columnIndexes.length; bit++) {
+      long[] firstCodes = first.readColumn(columnIndexes[bit - 1]);
+      long[] secondCodes = second.readColumn(columnIndexes[bit - 1]);
+      long[] words = pairs.agreeSets[bit >>> 6];
+      for (int i = 0; i < count; i++) {
+        words[i] |=
+            (firstCodes[i] == secondCodes[i] && firstCodes[i] != unequalCode ? 1L : 0) << bit;
+      }
+    }
+    computeDigests(first, digestColumnIndexes, pairs.firstDigests);
+    computeDigests(second, digestColumnIndexes, pairs.secondDigests);
+    return pairs;
+  }
+
+  /** Writes a digest of the codes of {@code columnIndexes} for each of {@code rows}. */
+  public static void computeDigests(CodeSource rows, int[] columnIndexes, long[] digests) {
+    int rowCount = rows.getRowCount();
+    Arrays.fill(digests, 0, rowCount, 0);
+    for (int columnIndex : columnIndexes) {
+      long[] codes = rows.readColumn(columnIndex);
+      for (int i = 0; i < rowCount; i++) {
+        digests[i] = extendDigest(digests[i], codes[i]);
+      }
+    }
+  }
+
+  /** Adds the code of the next column to a row's digest, which starts at 0. */
+  public static long extendDigest(long digest, long code) {
+    return (Long.rotateLeft(digest, 29) ^ code) * Hashes.MULTIPLIER;
+  }
+
+  /** Collects witnesses. Thread-safe. */
+  public static final class Builder {
+    @GuardedBy("this")
+    private final SetList agreeSets;
+
+    @GuardedBy("this")
+    private final SetList digests = new SetList(2);
+
+    public Builder(int wordCount) {
+      agreeSets = new SetList(wordCount);
+    }
+
+    public synchronized void addWitness(long[] agreeSet, long firstDigest, long secondDigest) {
+      agreeSets.add(agreeSet);
+      digests.add(new long[] {firstDigest, secondDigest});
+    }
+
+    public synchronized Witnesses build() {
+      long[][] pairs = digests.toArrays();
+      return new Witnesses(agreeSets.toArrays(), pairs[0], pairs[1]);
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package dev.keymine.kernel.region;
+
+/**
+ * Thresholds of a reducer's search; journal/shared-plans.md has their measurements.
+ *
+ * @param chunkRowCount a larger group is cut into pieces before it is split; below 32,768
+ * @param maxPairedGroupSize all pairs of a group of at most this many rows are compared
+ * @param planCost what planning a node costs beyond its agree sets, in scanned sets
+ */
+public record RoundLimits(int chunkRowCount, int maxPairedGroupSize, int planCost) {
+  public static final RoundLimits DEFAULT = new RoundLimits(8192, 7, 4096);
+}
