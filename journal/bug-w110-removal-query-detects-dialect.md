@@ -26,3 +26,8 @@ Five new cases of `ListingAntiJoinTest` failed before. The queries still depend 
 
 **Cost.** The next tester showed that `union_by_name` rounds `decimal(38,18)` beside `decimal(38,0)`, and 64-bit integers beside doubles; the old query did so only if the coarser type came first. No one type holds both, so the manual says to run such files alone, and `keepsALargeIntegerBesideAFileOfDoubles` is an expected failure.
 The key comparison needs `nullstr` under `--null-value`, or it removes too few rows, which the row count shows.
+
+## One file at a time
+
+Any query over several files casts them to common types, so the Parquet query now reads one file, and runs once for each. The cleaned files thus also keep their own schemas.
+`keepsALargeIntegerBesideAFileOfDoubles` passes. The CSV query reads all values as text, and needs no change.

@@ -2,7 +2,6 @@ package dev.keymine.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,12 +99,11 @@ class ListingAntiJoinTest {
 
   @Test
   void keepsTheValuesOfParquetFilesWithWiderTypes() throws Exception {
-    assertThat(listRemainingWeights("7", "0.4::DOUBLE")).containsExactlyInAnyOrder("7.0", "0.4");
+    assertThat(listRemainingWeights("7", "0.4::DOUBLE")).containsExactlyInAnyOrder("7", "0.4");
   }
 
   /** No type of DuckDB has the values of both files. */
   @Test
-  @ExpectedFailure(bug = "W110", message = "9007199254740993")
   void keepsALargeIntegerBesideAFileOfDoubles() throws Exception {
     assertThat(listRemainingWeights("9007199254740993", "0.4::DOUBLE"))
         .contains("9007199254740993");
@@ -158,12 +157,21 @@ class ListingAntiJoinTest {
             .replace("shipment_id", "id")
             .replace("shipments/", createPartition() + "/")
             .replace("stale.parquet", listing.toString());
+    List<String> queries = List.of(query);
+    if (query.contains("$file")) {
+      try (Stream<Path> files = Files.list(createPartition())) {
+        queries = files.map(file -> query.replace("$file", "'" + file + "'")).toList();
+      }
+    }
     List<@Nullable String> values = new ArrayList<>();
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
-        Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery(query)) {
-      while (rows.next()) {
-        values.add(rows.getString(columnName));
+        Statement statement = connection.createStatement()) {
+      for (String fileQuery : queries) {
+        try (ResultSet rows = statement.executeQuery(fileQuery)) {
+          while (rows.next()) {
+            values.add(rows.getString(columnName));
+          }
+        }
       }
     }
     return values;
