@@ -21,3 +21,10 @@ tables, and obtains every judgment of `diff` by a comparison with a table that v
 Before the fixes of W13, W14 and W27, it failed for 28 seeds.
 
 **Cost.** None that shows. On eight tables (`dense` and seven public ones, the latter up to level 4), the default summary changed in one line, and `sql` and `decomposition` in none.
+
+## A unique column that seems accidental
+
+A unique `title` with spaces is judged accidental, so its loss still gave exit status 0. No judgment can tell it from a comment that is unique by chance.
+Reporting every change would fail each night on a wide table, which loses millions of accidental items. Keys of one column are few, so `diff` now reports all of them.
+The cost is an alert when a column that was unique by chance gets its first duplicate. Composite keys and dependencies are still judged, and the output counts the hidden ones.
+`reportsALostUniqueColumnThatSeemsAccidental` failed before.

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.report.diff.ResultDiff;
 import dev.keymine.report.file.ResultFile;
+import dev.keymine.report.model.ResultItem;
 import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.query.Expansion;
 import dev.keymine.report.rank.Decomposition;
 import dev.keymine.report.rank.RealDependencies;
+import dev.keymine.report.rank.RealItems;
 import dev.keymine.report.rank.Summary;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,6 +64,7 @@ class JudgmentAgreementTest {
       assertThat(lost.items()).hasSize((int) (lost.keyCount() + lost.dependencyCount()));
       Set<Rule> realRules =
           lost.items().stream()
+              .filter(item -> !isAccidentalUniqueColumn(reader, item))
               .map(item ->
                   new Rule(Set.copyOf(item.lhs()), item.rhs() == null ? KEY_RHS : item.rhs()))
               .collect(Collectors.toSet());
@@ -81,6 +85,15 @@ class JudgmentAgreementTest {
         .doesNotContain("No PRIMARY KEY");
     lines.add(LocalDate.ofEpochDay(0) + ",7");
     assertThat(listLostItems(before, saveProfile("after", lines))).containsExactly("key (day)");
+  }
+
+  @Test
+  void reportsALostUniqueColumnThatSeemsAccidental() throws IOException {
+    List<String> lines = createTable("id,title", 2_000, row -> row + ",note " + row * 7919 + " x");
+    Path before = saveProfile("before", lines);
+    assertThat(showResult(before, "sql", 0)).contains("chance explains it: title\n");
+    lines.add("2000,note 0 x");
+    assertThat(listLostItems(before, saveProfile("after", lines))).containsExactly("key (title)");
   }
 
   @Test
@@ -347,6 +360,17 @@ class JudgmentAgreementTest {
                 .toArray());
     assertThat(result).as(profile.error()).exists();
     return result;
+  }
+
+  /** {@code diff} reports every unique column, whatever the judgment. */
+  private static boolean isAccidentalUniqueColumn(ResultReader reader, ResultItem item) {
+    RealItems realItems = RealItems.create(reader);
+    if (realItems == null || item.rhs() != null || item.lhs().size() != 1) {
+      return false;
+    }
+    int[] column = {reader.getColumnNames().indexOf(item.lhs().getFirst())};
+    Expansion key = new Expansion(List.of(column), Expansion.createKeyRhs());
+    return realItems.selectItems(key, true).countItems() == 0;
   }
 
   private static List<String> listLostItems(Path before, Path after) {

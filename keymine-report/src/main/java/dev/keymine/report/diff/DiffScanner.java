@@ -120,7 +120,9 @@ final class DiffScanner {
         Verdict verdict = query.classifyItem(part.oracleClass());
         Expansion expansion = new Expansion(chosenColumns, part.columns());
         boolean changed = verdict == Verdict.IMPLIED || verdict == Verdict.VIOLATED;
-        if (!changed || realItems == null) {
+        // A table has few unique columns, so none is hidden on a statistical judgment.
+        boolean isUniqueColumn = depth == 1 && part.columns()[0] == ResultItem.NO_RHS;
+        if (!changed || realItems == null || isUniqueColumn) {
           tally.addItems(verdict, expansion);
         } else {
           // The key bit is the lowest, so its part is the first.
