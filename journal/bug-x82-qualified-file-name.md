@@ -1,4 +1,4 @@
-# X82 (open): the exports name the table of `dbo.customers.csv` `dbo`
+# X82: the exports name the table of `dbo.customers.csv` `dbo`
 
 **Found by** an independent tester of the exports.
 
@@ -11,4 +11,9 @@ But `orders.europe.csv` became the table `europe` of the schema `orders`, which 
 
 **Rejected.** Removing only the extensions, which renames `orders.2027-01-08.csv`. Recognizing only `dbo` and `public`, which leaves `sales.orders.csv` as the table `sales`.
 
-**Test.** `ExportSchemaTest.exportsTheSchemaAndTableOfAQualifiedFileName` is expected to fail.
+**Fix.** Since the name does not say it, an export of such a file is refused, and names `--table`. Words that start with a digit and known extensions are no candidates, so
+`orders.2027-01-08.csv.gz` is still `orders`. The list of extensions can only cause a refusal. Formats without a table name are not refused.
+
+**Cost.** `orders.europe.csv --format sql` worked, and now needs `--table`.
+
+**Test.** `ExportSchemaTest.refusesAnExportWithAnAmbiguousTableName`.

@@ -11,6 +11,8 @@ import java.sql.Statement;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The table names and column types that the exports assume of the target database. */
 class ExportSchemaTest {
@@ -20,12 +22,25 @@ class ExportSchemaTest {
 
   @TempDir Path directory;
 
-  /** {@code orders.europe.csv}, whose table is {@code orders}, has the same form. */
-  @Test
-  @ExpectedFailure(bug = "X82", message = "ALTER TABLE \"dbo\" ADD")
-  void exportsTheSchemaAndTableOfAQualifiedFileName() throws SQLException {
-    assertThat(runExport("profile", writeTable("dbo.customers.csv", CUSTOMERS), "--format=sql"))
+  @ParameterizedTest
+  @ValueSource(strings = {"dbo.customers.csv", "customers.europe.parquet"})
+  void refusesAnExportWithAnAmbiguousTableName(String fileName) throws SQLException {
+    Path customers = writeTable(fileName, CUSTOMERS);
+    Path orders = writeTable("orders.csv", ORDERS.formatted("int4"));
+    CommandResult.runCommand(Map.of(), "profile", customers, "--format=sql")
+        .assertFailure(2, "pass --table NAME");
+    CommandResult.runCommand(Map.of(), "foreign-keys", orders, customers, "--format=sql")
+        .assertFailure(2, "pass NAME=" + customers);
+    assertThat(runExport("profile", customers, "--format=sql", "--table=dbo.customers"))
         .contains("ALTER TABLE \"dbo\".\"customers\" ADD PRIMARY KEY");
+    assertThat(runExport("profile", customers)).contains("customer_id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"customers.2027-01-08.csv.gz", "customers.snappy.parquet"})
+  void omitsDatesAndExtensionsFromTheTableName(String fileName) throws SQLException {
+    assertThat(runExport("profile", writeTable(fileName, CUSTOMERS), "--format=sql"))
+        .contains("ALTER TABLE \"customers\" ADD PRIMARY KEY");
   }
 
   @Test

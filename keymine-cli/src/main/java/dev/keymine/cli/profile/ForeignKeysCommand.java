@@ -3,7 +3,7 @@ package dev.keymine.cli.profile;
 import dev.keymine.api.JobType;
 import dev.keymine.api.snapshot.SeriesName;
 import dev.keymine.cli.option.OptionChecks;
-import dev.keymine.cli.result.OutputOptions;
+import dev.keymine.cli.result.TableFileName;
 import dev.keymine.client.format.ColumnLists;
 import dev.keymine.client.format.ReportFormat;
 import dev.keymine.client.json.JsonObject;
@@ -83,9 +83,12 @@ public final class ForeignKeysCommand extends TablesCommand {
         sources.stream()
             .map(source ->
                 arePaths(sources)
-                    ? OutputOptions.deriveTableName(source)
+                    ? TableFileName.parse(source).getFirstCandidate()
                     : SeriesName.parseName(source).tableName())
             .toList();
+    ReportFormat reportFormat = ReportFormat.parse(json ? "json" : format, JobType.FOREIGN_KEYS);
+    boolean exportsTableNames =
+        reportFormat == ReportFormat.SQL || reportFormat == ReportFormat.DBT;
     JsonObject tables = new JsonObject();
     for (int i = 0; i < sources.size(); i++) {
       String argument = arguments.get(i);
@@ -96,6 +99,8 @@ public final class ForeignKeysCommand extends TablesCommand {
               : argument;
       if (!argument.equals(sources.get(i))) {
         name = argument.substring(0, argument.indexOf('='));
+      } else if (exportsTableNames && arePaths(sources)) {
+        TableFileName.parse(argument).checkUnambiguous("NAME=" + argument);
       }
       OptionChecks.require(!tables.hasValue(name), "Two tables have the name " + name);
       tables.set(name, sources.get(i));
@@ -109,7 +114,7 @@ public final class ForeignKeysCommand extends TablesCommand {
     return printReport(
         sources,
         new JsonObject().set("foreign_keys", search).set("tables", tables),
-        ReportFormat.parse(json ? "json" : format, JobType.FOREIGN_KEYS),
+        reportFormat,
         OptionChecks.getAtLeast("--top", top, 1, 0));
   }
 

@@ -88,6 +88,7 @@ public final class ProfileCommand extends BaseCommand {
     int processCount = arguments.getWorkerCount();
     Path statisticsFile = arguments.getStatisticsFile();
     output.checkOptions();
+    String _ = getTableName();
     if (options.task() != null) {
       ReportFormat.parse(output.getFormat().toString(), options.getType());
       OptionChecks.require(
@@ -242,6 +243,6 @@ public final class ProfileCommand extends BaseCommand {
   }
 
   private String getTableName() {
-    return OutputOptions.deriveTableName(arguments.getPatterns().getFirst());
+    return output.deriveTableName(arguments.getPatterns().getFirst());
   }
 }

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,15 +93,13 @@ public final class OutputOptions extends OptionGroup {
     return output.find();
   }
 
-  /** Returns the name of {@code path} up to its first dot or wildcard, as a default table name. */
-  public static String deriveTableName(String path) {
-    for (Path part = Path.of(path); part != null; part = part.getParent()) {
-      String name = Objects.toString(part.getFileName(), "").split("[.*?\\[{]", 2)[0];
-      if (!name.isEmpty()) {
-        return name;
-      }
+  /** Returns the default table name for {@code path}, or refuses an export if it is ambiguous. */
+  public String deriveTableName(String path) {
+    TableFileName fileName = TableFileName.parse(path);
+    if (tableName.find() == null && getFormat().hasTableName()) {
+      fileName.checkUnambiguous("--table NAME");
     }
-    return FormatOptions.DEFAULT.tableName();
+    return fileName.getFirstCandidate();
   }
 
   boolean hasFormat() {

@@ -51,6 +51,10 @@ public final class QueryOptions {
     ViolationOutput.writeRows(source, file, environment);
   }
 
+  String deriveTableName(String path) {
+    return output.deriveTableName(path);
+  }
+
   public void printResult(
       ResultSource result, String defaultTableName, ProcessEnvironment environment)
       throws IOException {

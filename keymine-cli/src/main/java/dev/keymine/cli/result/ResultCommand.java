@@ -49,7 +49,7 @@ public final class ResultCommand {
       try (ResultReader reader = openResult(file)) {
         query.printResult(
             new LocalResult(reader, output -> Files.copy(Path.of(file), output)),
-            OutputOptions.deriveTableName(file),
+            query.deriveTableName(file),
             getEnvironment());
         if (!reader.isComplete()) {
           getEnvironment()

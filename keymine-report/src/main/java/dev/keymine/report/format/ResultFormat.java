@@ -56,6 +56,14 @@ public enum ResultFormat {
     return this == CANONICAL || this == JSONL || this == CSV;
   }
 
+  /** Returns whether the output names the table. */
+  public boolean hasTableName() {
+    return switch (this) {
+      case SQL, DBT, DECOMPOSITION, PG_STATISTICS, SNOWFLAKE, DATABRICKS -> true;
+      case SUMMARY, CANONICAL, JSONL, CSV, CONTRACT, COLUMNS -> false;
+    };
+  }
+
   /**
    * Writes the result and flushes {@code output} without closing it. Invalid options are refused
    * before the first byte is written.
