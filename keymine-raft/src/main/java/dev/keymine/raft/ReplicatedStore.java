@@ -24,6 +24,7 @@ import dev.keymine.raft.ratis.RaftSender;
 import dev.keymine.raft.ratis.RatisServers;
 import dev.keymine.raft.ratis.RatisStateMachine;
 import dev.keymine.raft.ratis.StorageRecovery;
+import dev.keymine.raft.ratis.TermLock;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
 import java.io.IOException;
@@ -87,6 +88,7 @@ public final class ReplicatedStore implements AutoCloseable {
                     cause instanceof KeymineException known
                         ? known
                         : DurableFiles.classifyFailure(config.directory(), cause)));
+    TermLock termLock = new TermLock();
     member =
         new RaftMember(
             config,
@@ -95,7 +97,8 @@ public final class ReplicatedStore implements AutoCloseable {
                 directory,
                 stateMachine,
                 new RaftSender(peers, incarnations, guard, directory),
-                electionTimeout),
+                electionTimeout,
+                termLock),
             directory,
             peers);
     LocalFiles localFiles;
@@ -109,7 +112,8 @@ public final class ReplicatedStore implements AutoCloseable {
     files = new ReplicatedFiles(config, member, stateMachine, peers, localFiles, downloader);
     files.registerHandlers(router);
     DivergenceCheck divergenceCheck = new DivergenceCheck(member, failure::complete);
-    receiver = new RaftReceiver(member, incarnations, guard, directory, divergenceCheck, peers);
+    receiver =
+        new RaftReceiver(member, incarnations, guard, directory, divergenceCheck, peers, termLock);
     receiver.registerHandlers(router);
     forcedRejoin = new ForcedRejoin(config, peers, guard, receiver::getLocalStatus);
     var parts =

@@ -109,9 +109,9 @@ final class TestCluster implements AutoCloseable {
     replyMapper = mapper;
   }
 
-  /** Delivers {@code call} regardless of the drop filter, and discards the reply. */
-  void replayCall(Call call) {
-    members.get(call.targetId()).router().handle(call.request());
+  /** Delivers {@code call} regardless of the drop filter, and returns the reply. */
+  Object replayCall(Call call) {
+    return members.get(call.targetId()).router().handle(call.request());
   }
 
   List<String> getMemberIds() {

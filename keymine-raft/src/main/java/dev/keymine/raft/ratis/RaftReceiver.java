@@ -48,6 +48,7 @@ public final class RaftReceiver {
   private final StateDirectory directory;
   private final DivergenceCheck divergenceCheck;
   private final PeerClient peers;
+  private final TermLock termLock;
 
   /** The transport interrupts cancelled handlers, and an interrupt would close Ratis's files. */
   private final ExecutorService executor =
@@ -60,7 +61,9 @@ public final class RaftReceiver {
       RejoinGuard guard,
       StateDirectory directory,
       DivergenceCheck divergenceCheck,
-      PeerClient peers) {
+      PeerClient peers,
+      TermLock termLock) {
+    this.termLock = termLock;
     this.peers = peers;
     this.divergenceCheck = divergenceCheck;
     division = member.getDivision();
@@ -131,12 +134,18 @@ public final class RaftReceiver {
           switch (call.method()) {
             case REQUEST_VOTE ->
                 requestVote(fence, RequestVoteRequestProto.parseFrom(call.payload())).toByteArray();
-            case APPEND_ENTRIES ->
-                appendEntries(fence, AppendEntriesRequestProto.parseFrom(call.payload()))
-                    .toByteArray();
-            case INSTALL_SNAPSHOT ->
-                installSnapshot(fence, InstallSnapshotRequestProto.parseFrom(call.payload()))
-                    .toByteArray();
+            case APPEND_ENTRIES -> {
+              var request = AppendEntriesRequestProto.parseFrom(call.payload());
+              yield termLock
+                  .runInTerm(request.getLeaderTerm(), () -> appendEntries(fence, request))
+                  .toByteArray();
+            }
+            case INSTALL_SNAPSHOT -> {
+              var request = InstallSnapshotRequestProto.parseFrom(call.payload());
+              yield termLock
+                  .runInTerm(request.getLeaderTerm(), () -> installSnapshot(fence, request))
+                  .toByteArray();
+            }
           };
       return new RaftReply(payload, incarnations.createUpdate(call.cursor()));
     } catch (IOException e) {
@@ -152,13 +161,14 @@ public final class RaftReceiver {
     }
     // Ratis counts a pre-vote that it grants as contact with the leader. The follower would then
     // reject other candidates, and never time out while one that cannot win keeps asking.
-    if (request.getPreVote() && isFollowerWithoutLeaderContact()) {
-      return RaftReplies.answerPreVote(request, getLogEnd(), getEffectiveTerm());
+    if (request.getPreVote()) {
+      return isFollowerWithoutLeaderContact()
+          ? RaftReplies.answerPreVote(request, getLogEnd(), getEffectiveTerm())
+          : division.getRaftServer().requestVote(request);
     }
-    RequestVoteReplyProto reply = division.getRaftServer().requestVote(request);
-    if (!request.getPreVote()) {
-      directory.syncLogDirectory();
-    }
+    RequestVoteReplyProto reply =
+        termLock.runInTerm(TermLock.VOTE_TERM, () -> division.getRaftServer().requestVote(request));
+    directory.syncLogDirectory();
     return reply;
   }
 
@@ -214,6 +224,11 @@ public final class RaftReceiver {
         throw new IOException("Coordinator " + division.getId() + " has not yet stepped down");
       }
       division.getRaftLog().truncate(snapshotEnd.getIndex()).join();
+      // Ratis ignores an I/O error of a truncation, and has already dropped the cached entries.
+      if (division.getRaftLog().getFlushIndex() >= snapshotEnd.getIndex()) {
+        division.close();
+        throw new IOException("Cannot truncate the log at index " + snapshotEnd.getIndex());
+      }
     }
   }
 

@@ -40,11 +40,12 @@ public final class RatisServers {
       StateDirectory directory,
       RatisStateMachine stateMachine,
       RaftSender sender,
-      ElectionTimeout electionTimeout)
+      ElectionTimeout electionTimeout,
+      TermLock termLock)
       throws IOException {
     LOG_LEVELS.forEach(
         (logger, level) -> logger.setLevel(Objects.requireNonNullElse(logger.getLevel(), level)));
-    RaftProperties properties = RatisTimeouts.createProperties(config, electionTimeout);
+    RaftProperties properties = RatisTimeouts.createProperties(config, electionTimeout, termLock);
     RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.getRaftRoot().toFile()));
 
@@ -65,7 +66,7 @@ public final class RatisServers {
     try {
       RaftServer.Division division =
           server.getDivision(RaftGroupId.valueOf(directory.getGroupId()));
-      RatisTimeouts.installTimeouts(division, electionTimeout);
+      RatisTimeouts.installTimeouts(division, electionTimeout, termLock);
       sender.setDivision(division);
       server.start();
       DurableFiles.sync(config.directory());

@@ -26,15 +26,18 @@ final class RatisTimeouts implements DivisionProperties {
   private final RaftServer.Division division;
   private final DivisionProperties defaults;
   private final ElectionTimeout timeout;
+  private final TermLock termLock;
 
-  private RatisTimeouts(RaftServer.Division division, ElectionTimeout timeout) {
+  private RatisTimeouts(RaftServer.Division division, ElectionTimeout timeout, TermLock termLock) {
+    this.termLock = termLock;
     this.division = division;
     this.timeout = timeout;
     defaults = division.properties();
   }
 
   /** Returns the properties of a server that {@link #installTimeouts} is then applied to. */
-  static RaftProperties createProperties(StoreConfig config, ElectionTimeout timeout) {
+  static RaftProperties createProperties(
+      StoreConfig config, ElectionTimeout timeout, TermLock termLock) {
     boolean isSingleMember = config.memberIds().size() == 1;
     RaftProperties properties =
         new RaftProperties() {
@@ -44,6 +47,7 @@ final class RatisTimeouts implements DivisionProperties {
             if (!name.equals(RaftServerConfigKeys.Rpc.FIRST_ELECTION_TIMEOUT_MAX_KEY)) {
               return super.getTrimmed(name);
             }
+            delayElectionTimer(termLock);
             Duration maximum =
                 isSingleMember ? SINGLE_MEMBER_ELECTION_TIMEOUT : getMaxFirstTimeout(timeout);
             return maximum.toMillis() + "ms";
@@ -62,13 +66,15 @@ final class RatisTimeouts implements DivisionProperties {
   }
 
   /** Replaces two fields of a server that has not started. Ratis has no setter for either. */
-  static void installTimeouts(RaftServer.Division division, ElectionTimeout timeout) {
-    setField(division, "divisionProperties", new RatisTimeouts(division, timeout));
+  static void installTimeouts(
+      RaftServer.Division division, ElectionTimeout timeout, TermLock termLock) {
+    setField(division, "divisionProperties", new RatisTimeouts(division, timeout, termLock));
     setField(division, "leaderStepDownWaitTime", toRatis(STEP_DOWN_WAIT_TIME));
   }
 
   @Override
   public TimeDuration minRpcTimeout() {
+    delayElectionTimer(termLock);
     // A leader sends heartbeats at half of this, and its followers may have the base timeout.
     return toRatis(
         division.getInfo().isLeader()
@@ -89,6 +95,17 @@ final class RatisTimeouts implements DivisionProperties {
   @Override
   public TimeDuration rpcSlownessTimeout() {
     return defaults.rpcSlownessTimeout();
+  }
+
+  /**
+   * Starts a follower's election timer only after the requests in progress. One that has ended a
+   * candidacy returns once the thread of that election has. That thread does not take the server's
+   * lock, and would otherwise raise the term of the next election, or end it as won.
+   */
+  private static void delayElectionTimer(TermLock termLock) {
+    if (Thread.currentThread().getClass().getSimpleName().equals("FollowerState")) {
+      termLock.awaitRelease();
+    }
   }
 
   private static Duration getMaxTimeout(ElectionTimeout timeout) {
