@@ -1,6 +1,6 @@
 # What the corrections of 0.4.0 cost together
 
-Each bug's file names its own cost, mostly without a time. This one times a cold profile with all of them, against release 0.3.0 (c52483a0). [Performance](../docs/performance.md#release-040-against-030) has the method and the
+Each bug's file names its own cost, mostly without a time. This one times a cold profile with all of them, against release 0.3.0 (c52483a0). [Earlier figures](earlier-figures.md#release-040-against-030) has the method and the
 current figures.
 
 | Build | Has the fixes of H3, H4, H8, H9 | `natural`: 0.3.0, this build | `planted`: 0.3.0, this build |

@@ -144,3 +144,119 @@ Whole process on 8 cores of an otherwise idle AMD EPYC VM, with other such runs 
 | The same 50,000 rows once | 305,671 | 1.22 s (1.21-1.32) | |
 
 A fact table of 200,000 x 120 takes 2.59 s (2.48-2.83).
+
+## Figures of releases 0.2.0 to 0.4.0
+
+The manual had these until the main job had run at full size. Its headline was then the 69 s of a planted table, which is 37 times less than a natural one takes.
+
+### Release 0.4.0 against 0.3.0
+
+The figures of the other sections precede the corrections of 0.4.0. A cold profile took between 9% less and 17% more time with them, in [comparisons](cost-of-corrections.md) of the last builds on different machines. This is the latest on an idle host. Times are seconds over three alternating runs of the whole process, on an idle 32-core AMD EPYC VM.
+
+```sh
+bin/generate-warehouse --schema-seed 9101 --variant natural --rows 200000 --shards 4 --output-directory natural
+bin/generate-warehouse --schema-seed 9102 --rows 8000000 --shards 8 --output-directory planted
+time bin/keymine profile natural --workers 4 --stats stats.json
+```
+
+| Table | Size | 0.3.0 | 0.4.0, build 0e561284 |
+|---|---|---|---|
+| `natural` | 200,000 x 60 | 9.30 (9.00-9.45) | 8.48 (8.30-8.87) |
+| `planted` | 8 million x 60 | 10.38 (9.97-10.66) | 9.75 (9.43-9.95) |
+
+The checksums of the results are equal. [The journal](cost-of-corrections.md) has a comparison with an earlier build, which was 14 to 22% slower.
+
+### Realistic tables on one machine
+
+`keymine profile` on [tables with nothing planted](../docs/workloads.md#realistic-tables), whole process, on 8 cores of a 32-core AMD EPYC VM whose other cores ran
+other tables. Times are seconds over three runs of build 0cbdf79, alternating with release 0.2.0, with `-Xmx28g`.
+
+```sh
+taskset -c 0-7 bin/benchmark realistic natural dense-1m --seed 7101 --repeats 3 --timeout 240 --compare OLD/bin/keymine
+```
+
+| Table | Size | Dependencies | Wall time | CPU time | Wall time of 0.2.0 |
+|---|---|---|---|---|---|
+| Warehouse `natural`, seed 7102 | 100,000 x 60 | 235,724,589 | 19.3 (19.0-19.3) | 131 | Over 240 |
+| Seed 7101 | 100,000 x 60 | 192,786,082 | 13.4 (12.9-14.0) | 83 | 212 (205-224) |
+| Seed 7103 | 100,000 x 60 | 114,669,929 | 10.4 (10.3-10.5) | 66 | 182 (178-187) |
+| TPC-DS `store_sales_wide` | 100,000 x 42 | 178,592,825 | 8.6 (8.3-9.0) | 54 | Over 240 |
+| `generate dense` | 1 million x 57 | 18,714,395 | 8.3 (7.8-8.4) | 48 | 9.8 (9.7-11.6) |
+| `sensors` | 1 million x 29 | 133,473 | 8.0 (7.6-8.1) | 47 | 13.4 (12.9-14.3) |
+| `tpch_wide` | 1 million x 39 | 1,654,624 | 5.9 (5.6-6.0) | 32 | 8.4 (7.7-8.9) |
+| TPC-DS `inventory_wide` | 1 million x 44 | 1,042,349 | 4.8 (4.6-5.3) | 26 | 14.3 (12.7-14.4) |
+| `periodic_snapshot` | 1 million x 20 | 40,310 | 4.1 (3.9-4.1) | 21 | 45.5 (43.1-46.4) |
+| TPC-DS `store_sales` | 1 million x 23 | 923,446 | 3.5 (3.5-3.6) | 17 | 4.8 (4.4-6.4) |
+| `equivalent` | 1,000 x 256 | 65,025 | 0.92 (0.92-0.95) | 3 | 9.0 (8.9-9.7) |
+
+The checksums are equal wherever both builds finish. On 32 cores, the three `natural` tables take 12.2, 7.8 and 6.3 s, and keep 15 to 18 cores busy.
+On 4 cores, some [shapes](../docs/workloads.md#shapes) and public tables that take 1 to 3 s are 10 to 35% slower than with 0.2.0.
+
+### Bounds of the phases on 32 workers
+
+The bounds of the first run's phases are their CPU time on all 128 cores, and their bytes at the 180 MB/s a worker that plain TCP reaches.
+
+| Phase | Time | CPU bound | Network bound |
+|---|---|---|---|
+| Snapshot | 13 s | Not measured | |
+| Encode | 25 s | 11 s | 9 s |
+| Seed | 13 s | 4 s | 1 s |
+| Search, of which the band takes 102 s and the enumeration 13 s | 1,040 s | 700 s | 441 s |
+| Rank | 2 s | 1 s | |
+
+Seed 2027, which the engine was tuned on, has five times as many items up to level 4. With `--max-lhs 4` it takes 205 s, against 293 s with release 0.2.0 on other machines,
+and the checksums are equal. Its complete search has not been run at this size.
+
+With release 0.2.0, 640 million rows of `generate dense` take 420 s, and have 2,048,006 keys and 84,876,422 dependencies.
+
+### The planted table
+
+These figures are a best case. The table is the [warehouse table](../docs/workloads.md#warehouse-tables) `planted`, of 60 columns: **planted pairs of rows refute all
+its accidental items**, and leave 500 to 1,300 keys and dependencies. Each worker has 20 million rows as CSV, and the time
+runs from `snapshot create` to `complete`.
+
+On 32 workers, 640 million rows of the held-out seed 2029 take **33.0 s** from CSV and 33.7 s from Parquet. The snapshot takes 11 and 8 s of that, and the encoding 7 s.
+Seed 3, which has the largest dictionaries of ten seeds, took 49.5 s from Parquet under a profiler. The other figures of this section are those of 0.2.0.
+
+The workers are those above. Each figure is one run, and
+every result equals the generator's answer. A schema is *held out* if the engine was never tuned to it.
+
+```sh
+bin/generate-warehouse --schema-seed 131 --rows 4000000000 --shards 200 --only-shard I --output-directory ROOT/facts   # on worker I
+keymine snapshot create facts --path 'facts/*.csv' && keymine job submit facts --no-previous --wait
+```
+
+| Workers | Rows | Schema seed | Total | Snapshot | Encode | Seed and search | Shuffled a row |
+|---|---|---|---|---|---|---|---|
+| 200 | 4 billion | 131, held out; beside [50 analysts' jobs](../docs/analyst-benchmark.md) | **69 s** | 17 s | 20 s | 30 s | |
+| 32 | 640 million | 101, held out | 55 s | 16 s | 15 s | 23 s | 61 B |
+| 32 | 640 million | 112, held out | 65 s | 19 s | 23 s | 20 s | 96 B |
+| 32 | 640 million | 141, held out | 56 s | 14 s | 20 s | 20 s | 86 B |
+| 32 | 640 million | 102 | 47 s | 15 s | 11 s | 20 s | 53 B |
+| 32 | 640 million | 3 | 55 s | | | | 77 B |
+
+Cores are 50 to 60% busy during the search, because the waves of a round wait for the network together. On seed 141, the encoding's
+dictionary exchange is two thirds of the traffic.
+
+On 8 workers, 20 million rows in all take 8.4 s (6.9-11.4) over the held-out seeds 141 to 150, one run each, and shuffle 44 to 77 B a row.
+
+On 640 million rows, `keymine check` verifies 113 rules in 9.2 s. With the current build, 50 rules of seed 2029 with 50 different left-hand sides take 27 s. `--max-error 0.01% --max-lhs 2` takes 246 s, because
+its second level shuffles all rows for each column that can still determine another.
+
+### The next night on the planted table
+
+For `planted`, the saving in shuffled bytes falls with the number of workers. These ran in one process, and include the encoding and the ranking.
+
+| Workers | Rows | Schema seed | Cold | Night 1 | Night 2 |
+|---|---|---|---|---|---|
+| 200 | 2 million | 8301 | 144 B a row | 27 B | 27 B |
+| 1,000 | 3 million | 8303 | 214 B a row | 131 B | 96 B |
+
+### Analysts' jobs beside `planted` on 200 workers
+
+Three coordinators, and workers on the VMs of [the planted table](#the-planted-table). The nightly job has 20 million rows a
+worker: that page's fact table with planted pairs. Every result was correct.
+
+| Workers | Scenario | Runs | p50 | p95 | Worst |
+|---|---|---|---|---|---|
+| 200 | `mixed` | 1 | 7.3 s | 21.0 s | 24.5 s |

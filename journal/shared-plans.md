@@ -63,7 +63,7 @@ Huge pages gave another 12 to 17% there, but had cost up to 35% [on other hosts]
 
 ## On 32 machines
 
-[Seed 6101](../docs/performance.md#accidental-results-on-a-cluster) took 8,400 operations and 140 µs of CPU time a row, with 102 wide shuffles. Cores were 85 to 99% busy on the expensive pivots, and 75 to 85% on the last ones.
+[Seed 6101](../docs/performance.md#the-main-job) took 8,400 operations and 140 µs of CPU time a row, with 102 wide shuffles. Cores were 85 to 99% busy on the expensive pivots, and 75 to 85% on the last ones.
 Seed 2027, which we tuned on, has not been completed at that size: at 160 million rows, 19 of its 34 pivots took 335 s.
 
 The time estimate assumed that 40% of the time is spread evenly, and that the rest peaks at three quarters of the pivots. From a third of the job on, it gave 1.6 to 3.2 times the remaining time for most of both runs,
