@@ -14,5 +14,11 @@
       <artifactId>keymine-lattice</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.keymine</groupId>
+      <artifactId>keymine-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

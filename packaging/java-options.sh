@@ -11,7 +11,7 @@ set_java_options() {
   local collector=-XX:+UseParallelGC user_options
   java_options=(
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
-    # KernelLoader adds the vector module only when a search needs it.
+    # KernelSelector adds the vector module only when a search needs it.
     --add-exports=java.base/jdk.internal.module=ALL-UNNAMED
     # Libraries must not reach the loop for short copies, which JDK 25.0.3 miscompiles (journal/short-copies.md).
     -Djava.lang.foreign.native.threshold.power.copy=0

@@ -29,6 +29,7 @@ import dev.keymine.engine.search.region.worker.RegionOperators;
 import dev.keymine.engine.search.witness.worker.WitnessOperators;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.snapshot.SnapshotOperators;
+import dev.keymine.kernel.region.KernelSelector;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
@@ -74,7 +75,8 @@ public final class WorkerEngine implements AutoCloseable {
             new MemoryPool(config.memoryBytes()),
             new JobRegistry(),
             new SharedDisk(config.cacheDirectory()),
-            diskProbe);
+            diskProbe,
+            new KernelSelector());
     encodings = new EncodingOperators(context);
     checkpoints = new CheckpointStore(context);
     baselines = new BaselineStore(config);

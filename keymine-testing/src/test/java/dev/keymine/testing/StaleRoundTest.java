@@ -20,6 +20,7 @@ import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.kernel.region.PairRegion;
+import dev.keymine.kernel.region.RoundResult;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.testing.FaultyNetwork.Message;
 import java.io.IOException;
@@ -138,7 +139,7 @@ class StaleRoundTest {
                 return cluster.network.deliverMessage(message);
               }
               StopRounds stop = new StopRounds(request.tag(), request.task().region());
-              ValidateRows.Reply reply = deliverWithStops(cluster.network, message, stop);
+              RoundResult reply = deliverWithStops(cluster.network, message, stop);
               // No round of these tables reaches the default witness budget.
               stoppedCount.addAndGet(reply.isFinished() ? 0 : 1);
               return reply;
@@ -164,7 +165,7 @@ class StaleRoundTest {
   }
 
   /** Repeats {@code stop} until the round of {@code message} has ended. */
-  private static ValidateRows.Reply deliverWithStops(
+  private static RoundResult deliverWithStops(
       FaultyNetwork network, Message message, StopRounds stop) {
     CompletableFuture<Object> reply =
         CompletableFuture.supplyAsync(
@@ -173,7 +174,7 @@ class StaleRoundTest {
       var _ = network.deliverMessage(new Message(message.sourceId(), message.targetId(), stop));
       Futures.sleep(Duration.ofNanos(50_000));
     }
-    return (ValidateRows.Reply) Futures.await(reply);
+    return (RoundResult) Futures.await(reply);
   }
 
   /** Searches the regions at once. A whole job would find the close pairs with its probes. */

@@ -2,8 +2,8 @@ package dev.keymine.engine.cover;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.search.region.worker.BranchPlanner;
-import dev.keymine.engine.search.region.worker.BranchPlanner.Branch;
+import dev.keymine.kernel.region.BranchPlanner;
+import dev.keymine.kernel.region.BranchPlanner.Branch;
 import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.NegativeCover;
@@ -64,7 +64,7 @@ public final class CoverReader {
   public long[][] selectSets(PairRegion region, long maxOwnCount) {
     NegativeCover.Contents contents = cover.getContents();
     if (contents.runs().isEmpty()) {
-      long[][] sets = BranchPlanner.selectSets(contents.list(), region);
+      long[][] sets = BranchPlanner.selectSets(session.context.kernels(), contents.list(), region);
       if (sets[0].length <= smallCount) {
         return sets;
       }
@@ -79,7 +79,9 @@ public final class CoverReader {
   public PackedSets selectPackedSets(PairRegion region, long maxOwnCount) {
     NegativeCover.Contents contents = cover.getContents();
     PackedSets newest =
-        PackedSets.packSets(BranchPlanner.selectSets(contents.list(), region), session.compute);
+        PackedSets.packSets(
+            BranchPlanner.selectSets(session.context.kernels(), contents.list(), region),
+            session.compute);
     PackedSets all =
         PackedSets.concatenate(newest.wordCount(), List.of(newest, contents.getPackedSets()));
     RegionSelector selector = new RegionSelector(region, session.compute);
@@ -125,10 +127,11 @@ public final class CoverReader {
       selected.add(selector.selectLargest(packed, (_, _) -> true, ranked, maxCount));
       long[][] sets =
           joinSets(
-              BranchPlanner.selectSets(contents.list(), region),
+              BranchPlanner.selectSets(session.context.kernels(), contents.list(), region),
               PackedSets.concatenate(packed.wordCount(), selected));
       List<Branch> branches =
-          BranchPlanner.planBranches(sets, region, order, closures, session.compute);
+          BranchPlanner.planBranches(
+              session.context.kernels(), sets, region, order, closures, session.compute);
       if (packed.countSets() <= maxCount
           || branches.isEmpty()
           || branches.size() >= previousCount) {

@@ -4,15 +4,13 @@ import dev.keymine.kernel.record.CodeSource;
 
 /**
  * The exact codes of one shard, in chunks of rows in file order. Within a column of one encoding,
- * two values are equal exactly if their codes are, and NULL alone has {@link #NULL_CODE}.
+ * two values are equal exactly if their codes are, and NULL alone has {@link CodeSource#NULL_CODE}.
  * Thread-safe; reads throw {@code STATE_LOST} if the stored codes are corrupt.
  */
 public interface EncodedShard {
   /** The smallest chunk size that the encoder aims at. The last chunk of a split can be smaller. */
   int MIN_CHUNK_ROW_COUNT = 4096;
 
-  long NULL_CODE = CodeSource.NULL_CODE;
-  int MAX_CODE_BITS = 56;
   int MAX_CHUNK_ROW_COUNT = 1 << 16;
 
   /** Returns the index in the shard of the first row, which is 0 unless this is a segment. */

@@ -4,6 +4,7 @@ import dev.keymine.common.Compute;
 import dev.keymine.common.ComputePool;
 import dev.keymine.common.Memory;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.kernel.region.KernelSelector;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.file.DataRoot;
@@ -22,7 +23,8 @@ public record WorkerContext(
     MemoryPool memory,
     JobRegistry jobs,
     SharedDisk disk,
-    Runnable diskProbe) {
+    Runnable diskProbe,
+    KernelSelector kernels) {
   /** Creates the context of a worker whose disk is that of its cache directory. */
   public WorkerContext(
       EngineConfig config,
@@ -39,7 +41,8 @@ public record WorkerContext(
         memory,
         jobs,
         new SharedDisk(config.cacheDirectory()),
-        () -> {});
+        () -> {},
+        new KernelSelector());
   }
 
   public Storage getStorage() {

@@ -2,6 +2,7 @@ package dev.keymine.engine.scope;
 
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.kernel.record.CodeSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,7 +72,7 @@ final class ScopedShard implements EncodedShard {
         shard.gatherCodes(chunkIndex, column, rowIndexes, count, codes);
       }
       for (int i = 0; i < count; i++) {
-        hasNull[i] |= codes[i] == NULL_CODE;
+        hasNull[i] |= codes[i] == CodeSource.NULL_CODE;
       }
     }
     AtomicLongArray mask =

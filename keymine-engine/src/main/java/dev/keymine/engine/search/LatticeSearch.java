@@ -14,7 +14,6 @@ import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
 import dev.keymine.engine.search.level.driver.LevelBoundedSearch;
 import dev.keymine.engine.search.ranking.LhsRanker;
 import dev.keymine.engine.search.region.driver.RegionSearch;
-import dev.keymine.engine.search.region.worker.KernelLoader;
 import dev.keymine.engine.search.state.FinishedRegions;
 import dev.keymine.engine.search.state.ResultTooLargeException;
 import dev.keymine.engine.search.state.SearchSpace;
@@ -198,8 +197,11 @@ final class LatticeSearch implements AutoCloseable {
       columnShapes = ShapeCollector.collectShapes(session);
     }
     session.phases.startPhase("seed");
-    KernelLoader.startLoadingEarly(
-        session.rowCount, selectedColumns.length, session.compute.getThreadCount());
+    session
+        .context
+        .kernels()
+        .startLoadingEarly(
+            session.rowCount, selectedColumns.length, session.compute.getThreadCount());
     // From the shards, because the order of retained rows would change the ranking between runs.
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
     lastSample = sample;

@@ -7,6 +7,8 @@ public interface CodeSource {
   /** The code of NULL in every column. */
   long NULL_CODE = 0;
 
+  int MAX_CODE_BITS = 56;
+
   int getRowCount();
 
   /**

@@ -23,6 +23,9 @@ public record RecordLayout(int[] columnIndexes, int[] offsets) {
 
   public static final int ROW_COUNT_BITS = 17;
 
+  /** As the last field of a wide record: 1 if its row is not among those of the baseline. */
+  public static final int NEW_ROW_COLUMN = -2;
+
   private static final long[] ZERO_WORDS = new long[512];
 
   public static RecordLayout create(int fingerprintBits, int[] columnIndexes, int[] codeBits) {

@@ -1,10 +1,10 @@
 package dev.keymine.engine.encoding.protocol;
 
 import dev.keymine.engine.encoding.ColumnHeader;
-import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.values.ColumnSummary;
 import dev.keymine.engine.encoding.values.DecimalScale;
+import dev.keymine.kernel.record.CodeSource;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,7 @@ public sealed interface ColumnPlan {
       long unit = DecimalScale.getPowerOfTen(exponent);
       return minimum > maximum
               || Long.compareUnsigned(
-                      maximum / unit - minimum / unit, (1L << EncodedShard.MAX_CODE_BITS) - 1)
+                      maximum / unit - minimum / unit, (1L << CodeSource.MAX_CODE_BITS) - 1)
                   < 0
           ? extended
           : new long[0];

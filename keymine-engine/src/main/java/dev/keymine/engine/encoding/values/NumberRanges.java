@@ -1,6 +1,6 @@
 package dev.keymine.engine.encoding.values;
 
-import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.kernel.record.CodeSource;
 import java.util.Arrays;
 
 /** The smallest and the largest number seen with each template of a column. Not thread-safe. */
@@ -58,7 +58,7 @@ public final class NumberRanges {
       if (minimum <= maximum) {
         bases[index] = maxCode + 1 - minimum;
         maxCode += maximum - minimum + 1;
-        if (maxCode >>> EncodedShard.MAX_CODE_BITS != 0) {
+        if (maxCode >>> CodeSource.MAX_CODE_BITS != 0) {
           return TOO_WIDE;
         }
       }

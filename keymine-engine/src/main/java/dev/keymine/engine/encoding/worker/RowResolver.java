@@ -1,7 +1,6 @@
 package dev.keymine.engine.encoding.worker;
 
 import dev.keymine.common.Compute;
-import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.dictionary.PartitionedValues;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
@@ -13,6 +12,7 @@ import dev.keymine.engine.encoding.store.StoredShard;
 import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.encoding.values.LookupBuffers;
 import dev.keymine.engine.encoding.values.ValueBuffer;
+import dev.keymine.kernel.record.CodeSource;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -139,7 +139,7 @@ final class RowResolver {
     StagedShard.Chunk chunk = staged.chunks().get(chunkIndex);
     long[] codes = buffers.getLongs(chunk.countRunRows());
     if (earlierCodes == null) {
-      Arrays.fill(codes, 0, chunk.countRunRows(), EncodedShard.NULL_CODE);
+      Arrays.fill(codes, 0, chunk.countRunRows(), CodeSource.NULL_CODE);
     } else {
       BitPacking.unpack(
           earlierCodes.readBlock(chunkIndex, 0), chunk.rowCount(), codes, chunk.firstRow());

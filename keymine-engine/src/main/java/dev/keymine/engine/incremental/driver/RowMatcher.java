@@ -210,7 +210,7 @@ final class RowMatcher {
     RecordLayout layout =
         RecordLayout.create(0, selectedColumns, codeBits)
             .appendField(NewRows.ID_COLUMN, idBits)
-            .appendField(NewRows.FLAG_COLUMN, 1);
+            .appendField(RecordLayout.NEW_ROW_COLUMN, 1);
     ShuffleKey key =
         new ShuffleKey(selectedColumns, codeBits, session.context.config().hashBits(), 1);
     double rowCount = (double) (addedRowCount + removedRowCount);

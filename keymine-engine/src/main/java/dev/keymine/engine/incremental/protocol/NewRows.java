@@ -17,9 +17,6 @@ public record NewRows(long[] bounds) {
   public static final NewRows NONE = new NewRows(new long[0]);
   public static final int ROW_INDEX_BITS = 36;
 
-  /** As the last field of a record: 1 for a new row, and 0 for an old one. */
-  public static final int FLAG_COLUMN = -2;
-
   /** As a field of a record: the row's id. */
   public static final int ID_COLUMN = -3;
 
@@ -47,7 +44,8 @@ public record NewRows(long[] bounds) {
   }
 
   public static boolean hasFlag(RecordLayout layout) {
-    return Arrays.stream(layout.columnIndexes()).anyMatch(column -> column == FLAG_COLUMN);
+    return Arrays.stream(layout.columnIndexes())
+        .anyMatch(column -> column == RecordLayout.NEW_ROW_COLUMN);
   }
 
   public long countRows() {

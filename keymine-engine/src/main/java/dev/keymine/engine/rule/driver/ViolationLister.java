@@ -9,7 +9,6 @@ import dev.keymine.api.result.ViolationFile;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.join.driver.TableJoiner;
 import dev.keymine.engine.rule.protocol.Candidate;
 import dev.keymine.engine.rule.protocol.CountViolations;
@@ -17,6 +16,7 @@ import dev.keymine.engine.rule.protocol.CountViolations.Tally;
 import dev.keymine.engine.scope.RowScope;
 import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.engine.snapshot.ReadRow;
+import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.storage.expression.RowOrdering;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
@@ -257,7 +257,7 @@ final class ViolationLister {
    */
   private void refuseNullKey(Candidate item, CountViolations.Group group) {
     for (int i = 0; i < item.lhs().length; i++) {
-      if (group.lhsCodes()[i] == EncodedShard.NULL_CODE) {
+      if (group.lhsCodes()[i] == CodeSource.NULL_CODE) {
         throw new KeymineException(
             ErrorCode.INVALID_ARGUMENT,
             "%d rows with a NULL in '%s' are a violating group only if NULL equals NULL; pass --nulls skip or distinct to leave such rows out, or --nulls equal to list them"

@@ -1,7 +1,7 @@
 package dev.keymine.engine.rule.worker;
 
 import dev.keymine.common.Hashes;
-import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.kernel.record.CodeSource;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -79,7 +79,7 @@ final class ColumnIds {
     Arrays.fill(slots, 0, mask + 1, 0);
     for (int i = 0; i < ids.length; i++) {
       long code = values[i];
-      if (code != EncodedShard.NULL_CODE) {
+      if (code != CodeSource.NULL_CODE) {
         int slot = (int) ((code * Hashes.MULTIPLIER) >>> 32) & mask;
         while (slots[slot] != 0 && values[slots[slot] - 1] != code) {
           slot = (slot + 1) & mask;

@@ -1,7 +1,7 @@
 package dev.keymine.engine.rule.worker;
 
-import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.rule.protocol.Candidate;
+import dev.keymine.kernel.record.CodeSource;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -154,7 +154,7 @@ final class RowPartition {
       for (int record = 0; record < recordCount; record++) {
         pairs[record] =
             equalsNothing(ids[record]) || equalsNothing(nextIds[record])
-                ? EncodedShard.NULL_CODE
+                ? CodeSource.NULL_CODE
                 : ids[record] * (recordCount + 1L) + nextIds[record];
       }
       ids = columnIds.renumberCodes(pairs, recordCount);
@@ -216,6 +216,6 @@ final class RowPartition {
   }
 
   private boolean equalsNothing(int id) {
-    return nullsDistinct && id == EncodedShard.NULL_CODE;
+    return nullsDistinct && id == CodeSource.NULL_CODE;
   }
 }

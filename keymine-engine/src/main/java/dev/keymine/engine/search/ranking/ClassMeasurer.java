@@ -1,10 +1,10 @@
 package dev.keymine.engine.search.ranking;
 
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.search.state.SearchSpace;
 import dev.keymine.engine.shuffle.driver.Frequencies;
 import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.lattice.ClassStatistics;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
@@ -170,7 +170,7 @@ final class ClassMeasurer {
   }
 
   private double measureDifferenceShare(RowPairs pairs, long[] codes) {
-    long unequalCode = session.options.nullsDistinct() ? EncodedShard.NULL_CODE : -1;
+    long unequalCode = session.options.nullsDistinct() ? CodeSource.NULL_CODE : -1;
     long pairCount = 0;
     long differingPairCount = 0;
     int differingRowCount = 0;

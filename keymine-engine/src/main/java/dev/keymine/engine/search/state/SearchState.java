@@ -6,10 +6,10 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.result.ResultBuilder;
-import dev.keymine.engine.search.region.protocol.ValidateRows;
-import dev.keymine.engine.search.region.worker.BranchPlanner.Branch;
 import dev.keymine.kernel.record.Witnesses;
+import dev.keymine.kernel.region.BranchPlanner.Branch;
 import dev.keymine.kernel.region.PairRegion;
+import dev.keymine.kernel.region.RoundResult;
 import dev.keymine.lattice.ClosureIndex;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
@@ -269,7 +269,7 @@ public final class SearchState {
     return reader.planBranches(region, order, space.closures());
   }
 
-  /** Counts work in the unit of {@link ValidateRows.Reply#workCount}. Thread-safe. */
+  /** Counts work in the unit of {@link RoundResult#workCount}. Thread-safe. */
   public void addWork(long workCount) {
     work.addAndGet(workCount);
     session.statistics.addCount("search_work", workCount);

@@ -21,6 +21,7 @@ import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.RequestRouter;
@@ -344,7 +345,7 @@ final class TestCluster implements Transport, AutoCloseable {
       long[] codes = readColumn(encoding, columnIndex);
       assertThat(codes).hasSize(rows.size());
       Map<String, Long> codeByValue =
-          new HashMap<>(Collections.singletonMap(null, EncodedShard.NULL_CODE));
+          new HashMap<>(Collections.singletonMap(null, CodeSource.NULL_CODE));
       int mismatchCount = 0;
       long nullCount = 0;
       for (int row = 0; row < codes.length; row++) {
@@ -358,7 +359,7 @@ final class TestCluster implements Transport, AutoCloseable {
           .as("distinct codes in column %d", columnIndex)
           .isEqualTo(codeByValue.size());
       assertThat(column.nullCount()).isEqualTo(nullCount);
-      assertThat(column.codeBits()).isBetween(1, EncodedShard.MAX_CODE_BITS);
+      assertThat(column.codeBits()).isBetween(1, CodeSource.MAX_CODE_BITS);
       assertThat(Arrays.stream(codes).reduce(0, (a, b) -> a | b) >>> column.codeBits()).isZero();
     }
   }

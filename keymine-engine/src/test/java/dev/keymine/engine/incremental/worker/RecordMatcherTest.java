@@ -20,7 +20,7 @@ class RecordMatcherTest {
     RecordLayout layout =
         RecordLayout.create(0, new int[] {0}, new int[] {8})
             .appendField(NewRows.ID_COLUMN, 48)
-            .appendField(NewRows.FLAG_COLUMN, 1);
+            .appendField(RecordLayout.NEW_ROW_COLUMN, 1);
     long[] records = new long[RECORD_COUNT * layout.getWordCount() + 1];
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     AtomicLong reservedBytes = new AtomicLong();

@@ -1,7 +1,6 @@
 package dev.keymine.engine.search.fingerprint.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.search.region.round.RegionTask;
 import dev.keymine.engine.search.region.round.WaveSearch;
 import dev.keymine.engine.search.state.SearchState;
@@ -12,6 +11,7 @@ import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.region.PairRegion;
+import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
@@ -128,7 +128,7 @@ final class WitnessCollector {
   private long choosePlanningWorkLimit(boolean sampled) {
     return sampled && !state.hasReducedColumns()
         ? session.config.witnessPlanningWorkLimit()
-        : ValidateRows.Task.UNLIMITED_PLANNING_WORK;
+        : RoundTask.UNLIMITED_PLANNING_WORK;
   }
 
   /**

@@ -1,10 +1,10 @@
 package dev.keymine.engine.search.fingerprint.worker;
 
 import dev.keymine.engine.encoding.Chunk;
-import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.search.fingerprint.protocol.FingerprintPlan;
 import dev.keymine.engine.shuffle.worker.RowSelection;
+import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.kernel.record.RecordLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -133,7 +133,7 @@ final class RunBuilder {
   private void flagNulls(long[] codes, int count, long[] firstWords) {
     long flag = 1L << plan.getRemainderBits();
     for (int i = 0; i < count; i++) {
-      firstWords[i] |= codes[i] == EncodedShard.NULL_CODE ? flag : 0;
+      firstWords[i] |= codes[i] == CodeSource.NULL_CODE ? flag : 0;
     }
   }
 

@@ -2,7 +2,6 @@ package dev.keymine.engine.search.level.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.SendQueue;
-import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintCheck;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
@@ -15,6 +14,7 @@ import dev.keymine.engine.search.level.protocol.MinorityRowProtocol.Row;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
@@ -154,7 +154,7 @@ final class MinorityRowSearch {
     double pairCount = 0;
     for (Row minorityRow : minorityRows) {
       // Such a row would have to be told from itself.
-      if (session.options.nullsDistinct() && getRhsCode(minorityRow) == EncodedShard.NULL_CODE) {
+      if (session.options.nullsDistinct() && getRhsCode(minorityRow) == CodeSource.NULL_CODE) {
         return false;
       }
       pairCount +=
@@ -177,7 +177,7 @@ final class MinorityRowSearch {
       }
     }
     // Two NULLs that equal nothing violate the rule, so NULL cannot be usual.
-    long unequalCode = session.options.nullsDistinct() ? EncodedShard.NULL_CODE : -1;
+    long unequalCode = session.options.nullsDistinct() ? CodeSource.NULL_CODE : -1;
     return Arrays.stream(codes).map(code -> code == unequalCode ? -1 : code).toArray();
   }
 

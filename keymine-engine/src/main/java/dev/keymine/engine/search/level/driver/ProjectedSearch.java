@@ -2,10 +2,10 @@ package dev.keymine.engine.search.level.driver;
 
 import dev.keymine.common.Hashes;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.search.level.protocol.CheckCandidates;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
 import dev.keymine.engine.shuffle.driver.Wave;
+import dev.keymine.kernel.level.CandidateResult;
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.lattice.ColumnSet;
@@ -116,7 +116,7 @@ final class ProjectedSearch {
                 MAX_COUNTED_BITS / bitsPerCandidatePair / Math.sqrt(wave.getReducerCount()));
     WaveChecker checker = createChecker(basis.candidates(), wideColumns, projection, pairLimit);
     List<ProjectionPlanner.CandidatePair> candidatePairs = new ArrayList<>();
-    for (CheckCandidates.Difference pair : checker.sampleDifferences(wave, basis.candidates())) {
+    for (CandidateResult.Difference pair : checker.sampleDifferences(wave, basis.candidates())) {
       Item item = basis.candidates().get(pair.candidate());
       double costBits =
           checker.getAbandonedRhs().containsKey(pair.candidate())

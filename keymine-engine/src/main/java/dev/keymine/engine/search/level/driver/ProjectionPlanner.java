@@ -1,7 +1,7 @@
 package dev.keymine.engine.search.level.driver;
 
 import dev.keymine.engine.driver.Deadlines;
-import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import java.util.ArrayList;
@@ -94,7 +94,7 @@ final class ProjectionPlanner {
 
   private Widening chooseWidening(List<CandidatePair> candidatePairs) {
     int[] widths = projection.widths();
-    double[][] costsByWidth = new double[widths.length][EncodedShard.MAX_CODE_BITS + 1];
+    double[][] costsByWidth = new double[widths.length][CodeSource.MAX_CODE_BITS + 1];
     Map<ColumnSet, Double> costsByRhs = new HashMap<>();
     for (CandidatePair candidatePair : candidatePairs) {
       for (int i = 0; i < candidatePair.lhs.length; i++) {

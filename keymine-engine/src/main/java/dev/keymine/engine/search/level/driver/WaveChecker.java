@@ -5,6 +5,8 @@ import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.search.level.protocol.CheckCandidates;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.shuffle.driver.Wave;
+import dev.keymine.kernel.level.CandidateResult;
+import dev.keymine.kernel.level.CandidateTask;
 import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
@@ -67,9 +69,9 @@ final class WaveChecker {
 
   /** Adds the agree sets of the violating pairs to {@code agreeSets}, from whole rows. */
   void collectAgreeSets(Wave wave, int maxRowCount, AgreeSetBuffer agreeSets) {
-    for (CheckCandidates.Reply reply :
+    for (CandidateResult reply :
         callReducers(
-            wave, maxRowCount, new CheckCandidates.AgreeSets(state.findDigestColumnIndexes()))) {
+            wave, maxRowCount, new CandidateTask.AgreeSets(state.findDigestColumnIndexes()))) {
       state.recordWitnesses(reply.witnesses());
       agreeSets.addSets(reply.reports());
     }
@@ -77,16 +79,16 @@ final class WaveChecker {
 
   /** Adds the {@code keys} of each row that may be in a violating pair to {@code values}. */
   void collectRowKeys(Wave wave, List<ShuffleKey> keys, SetList values) {
-    for (CheckCandidates.Reply reply :
-        callReducers(wave, Integer.MAX_VALUE, new CheckCandidates.RowKeys(keys))) {
+    for (CandidateResult reply :
+        callReducers(wave, Integer.MAX_VALUE, new CandidateTask.RowKeys(keys))) {
       values.addAll(reply.reports(), reply.reports()[0].length);
     }
   }
 
   /** Samples the violating pairs. {@code items} has one item for each candidate. */
-  List<CheckCandidates.Difference> sampleDifferences(Wave wave, List<Item> items) {
-    CheckCandidates.Report report =
-        new CheckCandidates.Differences(Item.toBlock(path.words().length, items));
+  List<CandidateResult.Difference> sampleDifferences(Wave wave, List<Item> items) {
+    CandidateTask.Report report =
+        new CandidateTask.Differences(Item.toBlock(path.words().length, items));
     return callReducers(wave, Integer.MAX_VALUE, report).stream()
         .flatMap(reply -> reply.differences().stream())
         .toList();
@@ -97,17 +99,17 @@ final class WaveChecker {
     return abandonedRhs;
   }
 
-  private List<CheckCandidates.Reply> callReducers(
-      Wave wave, int maxRowCount, CheckCandidates.Report report) {
-    List<CheckCandidates.Reply> replies = new ArrayList<>();
+  private List<CandidateResult> callReducers(
+      Wave wave, int maxRowCount, CandidateTask.Report report) {
+    List<CandidateResult> replies = new ArrayList<>();
     for (int stream = 0; stream < wave.awaitReceipts().size(); stream++) {
       replies.addAll(checkStream(wave, stream, maxRowCount, report));
     }
     return replies;
   }
 
-  private List<CheckCandidates.Reply> checkStream(
-      Wave wave, int stream, int maxRowCount, CheckCandidates.Report report) {
+  private List<CandidateResult> checkStream(
+      Wave wave, int stream, int maxRowCount, CandidateTask.Report report) {
     List<Integer> indexes =
         IntStream.range(0, wave.getReducerCount())
             .filter(index -> wave.getReducerInput(index).getRecordCount(stream) > 1)
@@ -117,8 +119,8 @@ final class WaveChecker {
       return List.of();
     }
     int totalLimit = Math.min(MAX_REPORT_COUNT, state.getWitnessBudget(indexes.size(), 0));
-    CheckCandidates.Task task =
-        new CheckCandidates.Task(
+    CandidateTask task =
+        new CandidateTask(
             candidates,
             route.columns(),
             path,
@@ -129,7 +131,7 @@ final class WaveChecker {
             pairLimits,
             totalLimit,
             report);
-    List<CheckCandidates.Reply> replies =
+    List<CandidateResult> replies =
         wave.callReducers(
             indexes,
             (_, rows) ->
@@ -139,7 +141,7 @@ final class WaveChecker {
                     rows.getRecordCount(stream),
                     maxRowCount,
                     task));
-    for (CheckCandidates.Reply reply : replies) {
+    for (CandidateResult reply : replies) {
       state.addWork(reply.workCount());
       for (int i = 0; i < reply.abandonedIndexes().length; i++) {
         abandonedRhs.merge(
@@ -154,7 +156,7 @@ final class WaveChecker {
                 route.columns(),
                 wave.getReducerInput(0).getInput(stream).layout().getByteCount(),
                 report.getClass().getSimpleName(),
-                replies.stream().mapToLong(CheckCandidates.Reply::workCount).sum(),
+                replies.stream().mapToLong(CandidateResult::workCount).sum(),
                 replies.stream()
                     .mapToLong(reply -> reply.reports()[0].length + reply.differences().size())
                     .sum(),

@@ -4,6 +4,8 @@ import dev.keymine.common.Compute;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.search.level.protocol.CheckCandidates;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
+import dev.keymine.kernel.level.CandidateResult;
+import dev.keymine.kernel.level.CandidateRound;
 import dev.keymine.rpc.RequestRouter;
 
 /** Answers {@link CheckCandidates}. */
@@ -20,7 +22,7 @@ public final class CandidateOperators {
     router.register(CheckCandidates.class, this::checkCandidates);
   }
 
-  private CheckCandidates.Reply checkCandidates(CheckCandidates request) {
+  private CandidateResult checkCandidates(CheckCandidates request) {
     Compute compute = context.getCompute(request.tag());
     int partitionCount =
         request.task().route().isEmpty()

@@ -1,6 +1,2 @@
-/**
- * Finds the pairs of rows that violate a list of candidates.
- *
- * <p>Runs on the reducers and the shard holders.
- */
+/** Runs the kernel on the records of a route, and compares minority rows on the shard holders. */
 package dev.keymine.engine.search.level.worker;

@@ -2,11 +2,11 @@ package dev.keymine.engine.search.region.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.SendQueue;
-import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.search.region.protocol.MeasureGroups;
 import dev.keymine.engine.search.region.round.RegionTask;
 import dev.keymine.engine.search.state.SearchSpace;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.lattice.ColumnSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -49,7 +49,7 @@ record HeavyConstants(ColumnSet columns, boolean hasLightValues) {
 
   private static boolean isAgreement(ClusterSession session, long code) {
     return code != MeasureGroups.VARYING
-        && !(session.options.nullsDistinct() && code == EncodedShard.NULL_CODE);
+        && !(session.options.nullsDistinct() && code == CodeSource.NULL_CODE);
   }
 
   private static Map<Long, long[]> scanTable(

@@ -1,8 +1,8 @@
 package dev.keymine.engine.search.region.driver;
 
 import dev.keymine.engine.search.region.round.RegionTask;
-import dev.keymine.engine.search.region.worker.BranchPlanner.Branch;
 import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.kernel.region.BranchPlanner.Branch;
 import dev.keymine.kernel.region.PairRegion;
 import java.util.List;
 

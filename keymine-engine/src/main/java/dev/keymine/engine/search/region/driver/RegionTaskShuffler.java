@@ -2,7 +2,6 @@ package dev.keymine.engine.search.region.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.incremental.protocol.NewRowScope;
-import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
 import dev.keymine.engine.search.region.round.RegionTask;
@@ -18,6 +17,7 @@ import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.FrequentTuples;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
@@ -284,7 +284,7 @@ final class RegionTaskShuffler {
       stream =
           new StreamPlan(
               stream.key(),
-              stream.layout().appendField(NewRows.FLAG_COLUMN, 1),
+              stream.layout().appendField(RecordLayout.NEW_ROW_COLUMN, 1),
               stream.scope(),
               stream.nullsDistinct(),
               null);

@@ -1,6 +1,7 @@
 package dev.keymine.engine.search.region.protocol;
 
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.lattice.PackedSets;
 import dev.keymine.rpc.Request;
 import java.util.ArrayList;
@@ -19,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 public record StoreTask(
     JobTag tag,
     int slotIndex,
+    int streamIndex,
     long taskId,
-    ValidateRows.Task task,
+    RoundTask task,
     PackedSets sets,
     int fragmentIndex,
     int fragmentCount,
@@ -42,7 +44,16 @@ public record StoreTask(
           List.copyOf(workerIds.subList(start, Math.min(start + size, workerIds.size())));
       subtrees.add(
           new StoreTask(
-              tag, slotIndex, taskId, task, sets, fragmentIndex, fragmentCount, ids, TREE_FANOUT));
+              tag,
+              slotIndex,
+              streamIndex,
+              taskId,
+              task,
+              sets,
+              fragmentIndex,
+              fragmentCount,
+              ids,
+              TREE_FANOUT));
     }
     return subtrees;
   }

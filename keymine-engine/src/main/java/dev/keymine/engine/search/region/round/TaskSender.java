@@ -11,6 +11,8 @@ import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import dev.keymine.kernel.region.PairRegion;
+import dev.keymine.kernel.region.RoundResult;
+import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.PackedSets;
 import java.util.ArrayList;
@@ -49,7 +51,7 @@ public final class TaskSender {
   /** A task to send with each request, or the id under which the workers have it. */
   public record SentTask(
       JobTag tag,
-      ValidateRows.@Nullable Task inlineTask,
+      @Nullable RoundTask inlineTask,
       int slotIndex,
       long taskId,
       WitnessPage.@Nullable Target witnessTarget) {
@@ -74,9 +76,10 @@ public final class TaskSender {
    */
   public SentTask sendTask(
       RegionTask regionTask, StreamInput input, List<String> workerIds, long planningWorkLimit) {
-    ValidateRows.Task task =
-        new ValidateRows.Task(
-            input,
+    RoundTask task =
+        new RoundTask(
+            input.layout(),
+            input.nullsDistinct(),
             regionTask.region(),
             regionTask.route(),
             sentColumns,
@@ -112,7 +115,7 @@ public final class TaskSender {
     }
     long taskId =
         session.statistics.measureTime(
-            "broadcast_microseconds", () -> storeTask(task, sets, workerIds));
+            "broadcast_microseconds", () -> storeTask(input.streamIndex(), task, sets, workerIds));
     session.log.logDetail(
         () -> "task route=%s sets=%d".formatted(regionTask.route(), sets.countSets()));
     return new SentTask(session.tag, null, slotIndex, taskId, state.findWitnessTarget());
@@ -131,7 +134,7 @@ public final class TaskSender {
    * Sends each fragment through another tree, so that every worker forwards about as much as it
    * receives, and the driver sends a task of many fragments once. Returns the task's id.
    */
-  private long storeTask(ValidateRows.Task task, PackedSets sets, List<String> workerIds) {
+  private long storeTask(int streamIndex, RoundTask task, PackedSets sets, List<String> workerIds) {
     long taskId = session.createTaskId();
     String driverId = session.context.config().workerId();
     List<PackedSets> fragments =
@@ -150,6 +153,7 @@ public final class TaskSender {
               new StoreTask(
                   session.tag,
                   slotIndex,
+                  streamIndex,
                   taskId,
                   task,
                   fragments.get(index),
@@ -166,15 +170,15 @@ public final class TaskSender {
   }
 
   /** Adds what the reducers have found for {@code regionTask} to the state. */
-  public void addReplies(RegionTask regionTask, List<ValidateRows.Reply> replies) {
+  public void addReplies(RegionTask regionTask, List<RoundResult> replies) {
     List<PackedSets> agreeSets = new ArrayList<>();
     long workCount = 0;
-    for (ValidateRows.Reply reply : replies) {
+    for (RoundResult reply : replies) {
 
       agreeSets.add(reply.agreeSets());
       workCount += reply.workCount();
     }
-    boolean capped = !replies.stream().allMatch(ValidateRows.Reply::isFinished);
+    boolean capped = !replies.stream().allMatch(RoundResult::isFinished);
     if (capped) {
       if (repeatCount.incrementAndGet() > MAX_PLAIN_REPEAT_COUNT) {
         cappedSets.addAll(agreeSets);

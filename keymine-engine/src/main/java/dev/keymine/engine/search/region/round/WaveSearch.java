@@ -1,9 +1,10 @@
 package dev.keymine.engine.search.region.round;
 
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.shuffle.driver.Wave;
+import dev.keymine.kernel.region.RoundResult;
+import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.lattice.ColumnSet;
 import java.util.Arrays;
 import java.util.List;
@@ -82,11 +83,7 @@ public final class WaveSearch {
             monitor.monitorRound(
                 listWorkerIds(pending),
                 () ->
-                    runRound(
-                        regionTask,
-                        pending,
-                        isLastSlice,
-                        ValidateRows.Task.UNLIMITED_PLANNING_WORK)));
+                    runRound(regionTask, pending, isLastSlice, RoundTask.UNLIMITED_PLANNING_WORK)));
       }
       start = end;
     }
@@ -94,7 +91,7 @@ public final class WaveSearch {
 
   /**
    * Searches {@code regionTask} until a witness budget is spent or {@link
-   * ValidateRows.Task#planningWorkLimit} is exceeded, and returns whether it is finished.
+   * RoundTask#planningWorkLimit} is exceeded, and returns whether it is finished.
    */
   public boolean trySearchTask(RegionTask regionTask, long planningWorkLimit) {
     Map<Integer, boolean[]> pending = selectPartitions(0, MAX_PARTITION_COUNT);
@@ -128,7 +125,7 @@ public final class WaveSearch {
   }
 
   /** Searches the {@code pending} partitions once. */
-  private List<ValidateRows.Reply> runRound(
+  private List<RoundResult> runRound(
       RegionTask regionTask,
       Map<Integer, boolean[]> pending,
       boolean isLastSlice,
@@ -151,7 +148,7 @@ public final class WaveSearch {
 
   /** Adds the agree sets of a round, and removes from {@code pending} what it has finished. */
   private void addReplies(
-      RegionTask regionTask, Map<Integer, boolean[]> pending, List<ValidateRows.Reply> replies) {
+      RegionTask regionTask, Map<Integer, boolean[]> pending, List<RoundResult> replies) {
     List<Integer> indexes = List.copyOf(pending.keySet());
     tasks.addReplies(regionTask, replies);
     for (int i = 0; i < replies.size(); i++) {

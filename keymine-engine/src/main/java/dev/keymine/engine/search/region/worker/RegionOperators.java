@@ -7,6 +7,9 @@ import dev.keymine.engine.search.region.protocol.StopRounds;
 import dev.keymine.engine.search.region.protocol.StoreTask;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
+import dev.keymine.kernel.region.RegionRound;
+import dev.keymine.kernel.region.RoundResult;
+import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import java.util.Map;
@@ -41,19 +44,20 @@ public final class RegionOperators {
     return Acknowledgement.INSTANCE;
   }
 
-  private ValidateRows.Reply validateRows(ValidateRows request) {
+  private RoundResult validateRows(ValidateRows request) {
     Compute compute = context.getCompute(request.tag());
-    ValidateRows.Task task = tasks.getTask(request);
+    RoundTask task = tasks.getTask(request);
     long[][] partitions =
         ShuffleOperators.getExchange(context, request.tag(), request.input().exchangeId())
             .getDeduplicatedPartitions(
                 request.input(), request.recordCount(), request.finished().length, compute);
     AtomicBoolean stopped = new AtomicBoolean();
     runningRounds.put(stopped, new StopRounds(request.tag(), task.region()));
-    ValidateRows.Reply reply;
+    RoundResult reply;
     try {
       reply =
           RegionRound.searchPartitions(
+              context.kernels(),
               task,
               partitions,
               request.finished(),

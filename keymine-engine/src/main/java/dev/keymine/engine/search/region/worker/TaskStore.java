@@ -10,7 +10,7 @@ import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.search.region.protocol.StoreTask;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
-import dev.keymine.engine.shuffle.protocol.StreamInput;
+import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.lattice.PackedSets;
 import java.util.List;
 import java.util.Map;
@@ -59,8 +59,8 @@ final class TaskStore {
     }
 
     /** The budget of the round covers the unpacked sets. */
-    ValidateRows.Task unpackTask(long taskId, Compute compute) {
-      ValidateRows.Task task;
+    RoundTask unpackTask(long taskId, Compute compute) {
+      RoundTask task;
       PackedSets sets;
       synchronized (this) {
         if (newest == null
@@ -98,7 +98,7 @@ final class TaskStore {
         .jobs()
         .getOrCreate(
             request.tag(),
-            createKey(request.slotIndex(), request.task().input()),
+            createKey(request.slotIndex(), request.streamIndex()),
             StoredTask.class,
             () -> new StoredTask(context.getMemory(request.tag())))
         .offerTask(request);
@@ -110,12 +110,15 @@ final class TaskStore {
   }
 
   /** Returns the task that {@code request} holds or names, or throws {@code STATE_LOST}. */
-  ValidateRows.Task getTask(ValidateRows request) {
+  RoundTask getTask(ValidateRows request) {
     return request.task() != null
         ? request.task()
         : context
             .jobs()
-            .get(request.tag(), createKey(request.slotIndex(), request.input()), StoredTask.class)
+            .get(
+                request.tag(),
+                createKey(request.slotIndex(), request.input().streamIndex()),
+                StoredTask.class)
             .unpackTask(request.taskId(), context.getCompute(request.tag()));
   }
 
@@ -131,7 +134,7 @@ final class TaskStore {
     }
   }
 
-  private static String createKey(int slotIndex, StreamInput input) {
-    return "task of slot " + slotIndex + " and stream " + input.streamIndex();
+  private static String createKey(int slotIndex, int streamIndex) {
+    return "task of slot " + slotIndex + " and stream " + streamIndex;
   }
 }

@@ -3,8 +3,8 @@ package dev.keymine.engine.search.witness.worker;
 import dev.keymine.common.Compute;
 import dev.keymine.common.Hashes;
 import dev.keymine.engine.encoding.Chunk;
-import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.search.witness.protocol.FindWitnesses;
+import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import java.util.Arrays;
@@ -157,7 +157,7 @@ final class LocalRows {
 
   private static void replaceNulls(long[] codes, int count, long firstFreeCode) {
     for (int i = 0; i < count; i++) {
-      codes[i] = codes[i] == EncodedShard.NULL_CODE ? firstFreeCode + i : codes[i];
+      codes[i] = codes[i] == CodeSource.NULL_CODE ? firstFreeCode + i : codes[i];
     }
   }
 

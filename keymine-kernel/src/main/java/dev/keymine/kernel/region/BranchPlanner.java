@@ -1,0 +1,341 @@
+package dev.keymine.kernel.region;
+
+import dev.keymine.common.Compute;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.SetList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the allowed columns of a region into a <em>tail</em>, within which the agree sets refute
+ * every LHS, and <em>branches</em>. Every open candidate then contains a branch. Not thread-safe.
+ *
+ * <p>The tail grows greedily. Beside each agree set, the planner keeps the right-hand sides that it
+ * refutes for the whole tail. A set that lacks a tail column keeps only what that column
+ * determines, since no LHS with the column is violated for those.
+ */
+public final class BranchPlanner {
+  private final KernelSelector kernels;
+  private final List<ColumnSet> closures;
+  private final BooleanSupplier cancelled;
+  private final LongConsumer workCounter;
+  private final int wordCount;
+  private final long[] emptySet;
+
+  /** Agree sets, each followed by what it refutes. */
+  private final SetBuffer refuters;
+
+  /** The sets of a branch whose candidates {@link #nested} looks for. */
+  private final SetBuffer branchSets;
+
+  private @Nullable BranchPlanner nested;
+
+  /** A column, and the right-hand sides that are open for it with the tail and earlier branches. */
+  public record Branch(int column, ColumnSet rhs) {}
+
+  /**
+   * Creates a planner.
+   *
+   * @param closures by bit, the column and those that it is verified to determine
+   * @param cancelled once it is true, long steps end early with more branches than needed
+   * @param workCounter receives the words of agree sets that each choice of branches scans at most
+   */
+  BranchPlanner(
+      KernelSelector kernels,
+      List<ColumnSet> closures,
+      BooleanSupplier cancelled,
+      LongConsumer workCounter) {
+    this.kernels = kernels;
+    this.workCounter = workCounter;
+    this.closures = closures;
+    this.cancelled = cancelled;
+    wordCount = closures.getFirst().words().length;
+    emptySet = new long[wordCount];
+    refuters = new SetBuffer(2 * wordCount);
+    branchSets = new SetBuffer(wordCount);
+  }
+
+  /**
+   * Returns those of {@code sets} that refute something in {@code region}, in word-major layout.
+   */
+  public static long[][] selectSets(KernelSelector kernels, SetList sets, PairRegion region) {
+    int wordCount = sets.getWords().length;
+    SetBuffer selected = new SetBuffer(wordCount);
+    selected.addRefuting(
+        kernels.getKernel(), new SetBuffer(sets.getWords(), sets.size()), 0, sets.size(), region);
+    Arrays.setAll(selected.words, w -> Arrays.copyOf(selected.words[w], selected.size));
+    return selected.words;
+  }
+
+  /** As the other overload, for word-major {@code sets}. */
+  public static List<Branch> planBranches(
+      KernelSelector kernels,
+      long[][] sets,
+      PairRegion region,
+      int[] order,
+      List<ColumnSet> closures,
+      Compute compute) {
+    Compute.TaskGroup tasks = compute.createGroup();
+    List<Branch> branches = new ArrayList<>();
+    BranchPlanner planner = new BranchPlanner(kernels, closures, tasks::hasFailed, _ -> {});
+    tasks.submit(() ->
+        branches.addAll(planner.planBranches(new SetBuffer(sets, sets[0].length), region, order)));
+    tasks.await();
+    return branches;
+  }
+
+  /**
+   * Returns the branches of {@code region} by ascending column. They are to be searched from the
+   * last to the first.
+   *
+   * @param sets agree sets that contain the path, and refute every RHS for the path alone
+   * @param order at least the allowed columns, those on which most pairs agree first
+   */
+  List<Branch> planBranches(SetBuffer sets, PairRegion region, int[] order) {
+    return region.extensionLimit() == 0
+        ? new ArrayList<>()
+        : chooseBranches(sets, region, order, region.isLimited());
+  }
+
+  /** Returns whether {@code sets}, which contain its path, leave a candidate in {@code region}. */
+  boolean hasCandidate(SetBuffer sets, PairRegion region, int[] order) {
+    if (region.rhs().isEmpty()) {
+      return false;
+    }
+    if (sets.removeRefuted(kernels.getKernel(), emptySet, region.rhs().words().clone())) {
+      return true;
+    }
+    if (region.extensionLimit() <= 1) {
+      for (int column : region.extensionLimit() == 0 ? new int[0] : region.allowed().toArray()) {
+        if (!findOpenRhs(sets, column, region.rhs()).isEmpty()) {
+          return true;
+        }
+      }
+      return false;
+    }
+    if (cancelled.getAsBoolean()) {
+      return true;
+    }
+    PairRegion rest = region;
+    for (Branch branch :
+        chooseBranches(sets, region, order, /* appliesLimit= */ false).reversed()) {
+      if (hasCandidateInSubregion(
+          sets, rest.requireColumn(closures.get(branch.column), branch.rhs), order)) {
+        return true;
+      }
+      rest = rest.removeColumn(branch.column);
+    }
+    return false;
+  }
+
+  /** Returns the allowed columns in {@code order} on which a pair of {@code region} can agree. */
+  int[] listUsableColumns(PairRegion region, int[] order) {
+    int[] columns = new int[order.length];
+    int count = 0;
+    for (int column : order) {
+      if (region.allowed().contains(column)
+          && !intersects(closures.get(column).words(), region.excluded().words())) {
+        columns[count++] = column;
+      }
+    }
+    return Arrays.copyOf(columns, count);
+  }
+
+  /**
+   * Returns, for each subset of {@code tableColumns}, the first word of the members of {@code rhs}
+   * that are open for some LHS within {@code columns} less that subset. The key bit also stands for
+   * the later words.
+   */
+  long[] tabulateOpenRhs(SetBuffer sets, ColumnSet rhs, int[] columns, int[] tableColumns) {
+    loadSets(sets, rhs.words());
+    ColumnSet tabulated = new ColumnSet(emptySet).with(tableColumns);
+    for (int i = columns.length - 1; i >= 0; i--) {
+      if (!tabulated.contains(columns[i])) {
+        addToTail(columns[i]);
+      }
+    }
+    long[] open = tabulateRefuted(tabulated.words(), tableColumns, 0);
+    for (int pattern = 0; pattern < open.length; pattern++) {
+      open[pattern] = rhs.words()[0] & ~open[pattern];
+    }
+    for (int w = 1; w < wordCount; w++) {
+      long[] refuted = tabulateRefuted(tabulated.words(), tableColumns, w);
+      for (int pattern = 0; pattern < open.length; pattern++) {
+        open[pattern] |= (rhs.words()[w] & ~refuted[pattern]) == 0 ? 0 : SetBuffer.KEY_SET;
+      }
+    }
+    return open;
+  }
+
+  /** Returns word {@code rhsWord} of what the refuters refute, by the missing table columns. */
+  private long[] tabulateRefuted(long[] tabulated, int[] tableColumns, int rhsWord) {
+    long[] refuted = new long[1 << tableColumns.length];
+    for (int i = 0; i < refuters.size; i++) {
+      int pattern = 0;
+      for (int w = wordCount - 1; w >= 0; w--) {
+        pattern <<= Long.bitCount(tabulated[w]);
+        pattern |= (int) Long.compress(~refuters.words[w][i], tabulated[w]);
+      }
+      refuted[pattern] |= refuters.words[wordCount + rhsWord][i];
+    }
+    for (int i = 0; i < tableColumns.length; i++) {
+      spreadRefuted(refuted, 1 << i, closures.get(tableColumns[i]).words()[rhsWord]);
+    }
+    return refuted;
+  }
+
+  private static void spreadRefuted(long[] refuted, int bit, long closure) {
+    for (int without = bit; without < refuted.length; without = (without + 1) | bit) {
+      long withColumn = refuted[without - bit];
+      long withoutColumn = refuted[without];
+      refuted[without - bit] = withColumn | (withoutColumn & closure);
+      refuted[without] = withColumn | withoutColumn;
+    }
+  }
+
+  private List<Branch> chooseBranches(
+      SetBuffer sets, PairRegion region, int[] order, boolean appliesLimit) {
+    long[] rhs = region.rhs().words();
+    loadSets(sets, rhs);
+    int[] columns = listUsableColumns(region, order);
+    workCounter.accept((long) columns.length * sets.size * wordCount);
+    int count = 0;
+    long[] open = new long[wordCount];
+    for (int column : columns) {
+      if (findUnrefuted(column, rhs, open)) {
+        columns[count++] = column;
+      } else {
+        addToTail(column);
+      }
+    }
+    Arrays.sort(columns, 0, count);
+    if (appliesLimit) {
+      count = retainShortCandidates(sets, region, order, columns, count);
+    }
+    List<Branch> branches = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      if (findUnrefuted(columns[i], rhs, open)) {
+        ColumnSet openRhs = new ColumnSet(open.clone());
+        branches.add(
+            new Branch(
+                columns[i],
+                region.extensionLimit() == 1 ? findOpenRhs(sets, columns[i], openRhs) : openRhs));
+      }
+      addToTail(columns[i]);
+    }
+    return branches;
+  }
+
+  /**
+   * Moves to the tail those of the first {@code count} branch {@code columns} whose candidates all
+   * exceed the limit, and returns the number of the others.
+   */
+  private int retainShortCandidates(
+      SetBuffer sets, PairRegion region, int[] order, int[] columns, int count) {
+    ColumnSet tail =
+        region.allowed().minus(new ColumnSet(emptySet).with(Arrays.copyOf(columns, count)));
+    int retainedCount = 0;
+    for (int i = 0; i < count; i++) {
+      PairRegion subregion =
+          new PairRegion(
+                  region.path(), tail, region.excluded(), region.rhs(), region.extensionLimit())
+              .requireColumn(closures.get(columns[i]), region.rhs());
+      if (hasCandidateInSubregion(sets, subregion, order)) {
+        columns[retainedCount++] = columns[i];
+      } else {
+        tail = tail.with(columns[i]);
+        addToTail(columns[i]);
+      }
+    }
+    return retainedCount;
+  }
+
+  private boolean hasCandidateInSubregion(SetBuffer sets, PairRegion subregion, int[] order) {
+    if (nested == null) {
+      nested = new BranchPlanner(kernels, closures, cancelled, workCounter);
+    }
+    branchSets.size = 0;
+    branchSets.addRefuting(kernels.getKernel(), sets, 0, sets.size, subregion);
+    return nested.hasCandidate(branchSets, subregion, order);
+  }
+
+  /** Returns the members of {@code rhs} that are open for the path with only {@code column}. */
+  private ColumnSet findOpenRhs(SetBuffer sets, int column, ColumnSet rhs) {
+    ColumnSet open = rhs.minus(closures.get(column));
+    var _ =
+        sets.removeRefuted(
+            kernels.getKernel(), new ColumnSet(emptySet).with(column).words(), open.words());
+    return open;
+  }
+
+  private void loadSets(SetBuffer sets, long[] rhs) {
+    refuters.size = 0;
+    refuters.reserveSets(sets.size);
+    refuters.size = sets.size;
+    for (int w = 0; w < wordCount; w++) {
+      System.arraycopy(sets.words[w], 0, refuters.words[w], 0, sets.size);
+      long[] words = sets.words[w];
+      long[] refuted = refuters.words[wordCount + w];
+      long rhsWord = rhs[w];
+      for (int i = 0; i < sets.size; i++) {
+        refuted[i] = rhsWord & ~words[i];
+      }
+    }
+  }
+
+  /** Writes the members of {@code rhs} that are open for the tail with {@code column}, if any. */
+  private boolean findUnrefuted(int column, long[] rhs, long[] open) {
+    long[] sets = refuters.words[column >>> 6];
+    long[] closure = closures.get(column).words();
+    int size = refuters.size;
+    long anyOpen = 0;
+    for (int w = 0; w < wordCount; w++) {
+      long[] refuted = refuters.words[wordCount + w];
+      long remaining =
+          kernels.getKernel().removeRefuted(sets, refuted, 0, size, column, rhs[w] & ~closure[w]);
+      open[w] = remaining;
+      anyOpen |= remaining;
+    }
+    return anyOpen != 0;
+  }
+
+  private void addToTail(int column) {
+    long[] closure = closures.get(column).words();
+    refuters.size =
+        wordCount == 1
+            ? kernels
+                .getKernel()
+                .retainRefuters(
+                    refuters.words[0], refuters.words[1], 0, refuters.size, column, closure[0], 0)
+            : retainWideRefuters(column, closure);
+  }
+
+  private int retainWideRefuters(int column, long[] closure) {
+    long[][] words = refuters.words;
+    int count = 0;
+    for (int i = 0; i < refuters.size; i++) {
+      long contains = words[column >>> 6][i] << ~column >> 63;
+      long anyKept = 0;
+      for (int w = 0; w < wordCount; w++) {
+        long kept = words[wordCount + w][i] & (closure[w] | contains);
+        words[w][count] = words[w][i];
+        words[wordCount + w][count] = kept;
+        anyKept |= kept;
+      }
+      count += (int) ((anyKept | -anyKept) >>> 63);
+    }
+    return count;
+  }
+
+  private static boolean intersects(long[] first, long[] second) {
+    long common = 0;
+    for (int w = 0; w < first.length; w++) {
+      common |= first[w] & second[w];
+    }
+    return common != 0;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.keymine.kernel.region;
+
+import dev.keymine.kernel.region.BranchPlanner.Branch;
+import dev.keymine.lattice.ColumnSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The groups of one partition that are left to split. A row is the offset of its record. */
+final class GroupStack {
+  final int partition;
+
+  /** The rows of the groups, whose ranges ascend with their positions in the stack. */
+  int[] rows;
+
+  private final List<Group> groups = new ArrayList<>();
+
+  /**
+   * The rows from {@code start} to {@code end}, which are to be split by the branches of {@code
+   * node} from {@code branchIndex} to {@code endBranchIndex}.
+   *
+   * @param constants some of the columns on which all rows agree
+   * @param shift the codes of the first of those branches are equal below this bit
+   * @param newEnd the rows below this offset are new, and their pairs are still to be listed
+   */
+  record Group(
+      PlanNode node,
+      int branchIndex,
+      int endBranchIndex,
+      int start,
+      int end,
+      ColumnSet constants,
+      int shift,
+      int newEnd) {
+    int getSize() {
+      return end - start;
+    }
+
+    Branch getBranch() {
+      return node.plan.branches().get(branchIndex);
+    }
+
+    Group selectBranches(int from, int to) {
+      return new Group(node, from, to, start, end, constants, 0, newEnd);
+    }
+
+    /** Returns the branches from {@code from} on, for which the new pairs have been listed. */
+    Group selectOldPairs(int from) {
+      return new Group(node, from, endBranchIndex, start, end, constants, 0, 0);
+    }
+
+    /** Returns some of the rows, copied to another range, for only the first branch. */
+    Group createPiece(int from, int to, int equalBits) {
+      return new Group(node, branchIndex, branchIndex + 1, from, to, constants, equalBits, newEnd);
+    }
+
+    private long estimateWork() {
+      return (long) getSize() * (endBranchIndex - branchIndex);
+    }
+  }
+
+  GroupStack(int partition, int[] rows) {
+    this.partition = partition;
+    this.rows = rows;
+  }
+
+  boolean isEmpty() {
+    return groups.isEmpty();
+  }
+
+  void push(Group group) {
+    groups.add(group);
+  }
+
+  Group pop() {
+    return groups.removeLast();
+  }
+
+  /**
+   * Copies the new rows of {@code group} to {@code target} from index 1 on, until it is full, and
+   * returns their number.
+   */
+  int copyNewRows(Group group, int[] target) {
+    int count = 0;
+    for (int i = group.start; i < group.end; i++) {
+      if (rows[i] < group.newEnd && count < target.length - 1) {
+        target[++count] = rows[i];
+      }
+    }
+    return count;
+  }
+
+  /** Returns {@link #rows}, with room for a second copy of {@code group} behind it. */
+  int[] reserveCopy(Group group) {
+    int end = group.end + group.getSize();
+    if (end > rows.length) {
+      rows = Arrays.copyOf(rows, end + end / 4);
+    }
+    return rows;
+  }
+
+  /**
+   * Moves about half of the work to a new stack, unless that has fewer than {@code minRowCount}
+   * rows. A move copies the rows, so it takes at most {@code maxGroupSize} of them in all. A larger
+   * group stays, with those below it.
+   */
+  @Nullable GroupStack splitOffHalf(int minRowCount, long maxGroupSize) {
+    int firstIndex = groups.size();
+    while (firstIndex > 0 && groups.get(firstIndex - 1).getSize() <= maxGroupSize) {
+      firstIndex--;
+    }
+    return moveHalf(groups.subList(firstIndex, groups.size()), minRowCount, maxGroupSize);
+  }
+
+  private @Nullable GroupStack moveHalf(List<Group> movable, int minRowCount, long maxRowCount) {
+    long remainingWork = 0;
+    for (Group group : movable) {
+      remainingWork += group.estimateWork();
+    }
+    remainingWork /= 2;
+    if (remainingWork < minRowCount) {
+      return null;
+    }
+    GroupStack other = new GroupStack(partition, new int[0]);
+    int movedCount = 0;
+    long copiedRowCount = 0;
+    while (remainingWork > 0) {
+      Group group = movable.get(movedCount);
+      copiedRowCount += group.getSize();
+      if (copiedRowCount > maxRowCount) {
+        break;
+      }
+      int middle = (group.branchIndex + group.endBranchIndex) / 2;
+      if (group.estimateWork() > remainingWork && middle > group.branchIndex) {
+        movable.set(movedCount, group.selectBranches(group.branchIndex, middle));
+        other.pushCopy(group.selectBranches(middle, group.endBranchIndex), rows);
+        break;
+      }
+      if (movedCount == movable.size() - 1) {
+        break;
+      }
+      other.pushCopy(group, rows);
+      remainingWork -= group.estimateWork();
+      movedCount++;
+    }
+    movable.subList(0, movedCount).clear();
+    return other.isEmpty() ? null : other;
+  }
+
+  private void pushCopy(Group group, int[] source) {
+    int start = isEmpty() ? 0 : groups.getLast().end;
+    Group copy =
+        new Group(
+            group.node,
+            group.branchIndex,
+            group.endBranchIndex,
+            start,
+            start + group.getSize(),
+            group.constants,
+            group.shift,
+            group.newEnd);
+    System.arraycopy(source, group.start, reserveCopy(copy), start, group.getSize());
+    push(copy);
+  }
+}

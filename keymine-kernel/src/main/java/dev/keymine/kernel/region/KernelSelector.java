@@ -1,0 +1,168 @@
+package dev.keymine.kernel.region;
+
+import dev.keymine.common.Futures;
+import dev.keymine.common.Hashes;
+import dev.keymine.kernel.record.RecordLayout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Chooses the {@link SearchKernel} of one worker. It changes from the scalar to the vector kernel
+ * once that is compiled, since interpreted vector code is a hundred times slower. Thread-safe.
+ */
+public final class KernelSelector {
+  private static final String MODULE_NAME = "jdk.incubator.vector";
+
+  /** In rows times the square of the columns. */
+  private static final long MIN_TABLE_SIZE = 300_000_000;
+
+  private static final int MIN_THREAD_COUNT = 8;
+  private static final long MIN_WORK_COUNT = 30_000_000;
+
+  private static final int SET_COUNT = 203;
+  private static final int RECORD_COUNT = 64;
+  private static final int CALLS_PER_TRIAL = 64;
+
+  /** A processor without the needed instructions never wins a trial. */
+  private static final int MAX_TRIAL_COUNT = 400;
+
+  private final AtomicLong totalWorkCount = new AtomicLong();
+  private final AtomicBoolean started = new AtomicBoolean();
+  private volatile SearchKernel kernel = new ScalarKernel();
+
+  public KernelSelector() {
+    // The training runs set the property, since no AOT cache can be made after a module is added.
+    started.set(Boolean.getBoolean("keymine.scalarKernels"));
+  }
+
+  /** Creates a selector that always chooses {@code fixedKernel}. */
+  public KernelSelector(SearchKernel fixedKernel) {
+    started.set(true);
+    kernel = fixedKernel;
+  }
+
+  SearchKernel getKernel() {
+    return kernel;
+  }
+
+  /** Starts loading before the search of a large table, if some threads are likely to be idle. */
+  public void startLoadingEarly(long rowCount, int columnCount, int threadCount) {
+    if (rowCount * columnCount * columnCount >= MIN_TABLE_SIZE && threadCount >= MIN_THREAD_COUNT) {
+      startLoading();
+    }
+  }
+
+  /** Starts loading once the searches of this worker have cost as much, about a CPU second. */
+  void countWork(long workCount) {
+    if (!started.get() && totalWorkCount.addAndGet(workCount) >= MIN_WORK_COUNT) {
+      startLoading();
+    }
+  }
+
+  private void startLoading() {
+    if (!started.getAndSet(true)) {
+      Thread.ofPlatform().daemon().name("kernel-loader").start(this::loadAndCompile);
+    }
+  }
+
+  /**
+   * Returns the vector kernel. The module is loaded late, because naming it on the command line
+   * prints a warning and slows the start of every command.
+   */
+  public static SearchKernel loadVectorKernel() {
+    try {
+      Class.forName("jdk.internal.module.Modules")
+          .getMethod("loadModule", String.class)
+          .invoke(null, MODULE_NAME);
+      return Vector512Kernel.create();
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(
+          "Cannot load the module "
+              + MODULE_NAME
+              + "; the search continues with scalar instructions",
+          e);
+    }
+  }
+
+  private void loadAndCompile() {
+    SearchKernel vector = loadVectorKernel();
+    if (!vector.isSupported()) {
+      return;
+    }
+
+    List<ObjIntConsumer<SearchKernel>> slowCalls = createCalls();
+    for (int trial = 0; trial < MAX_TRIAL_COUNT && !slowCalls.isEmpty(); trial++) {
+      slowCalls.removeIf(call -> measureNanos(call, vector) < measureNanos(call, kernel));
+      // The compiler may have a backlog.
+      Futures.sleep(Duration.ofMillis(trial / 16));
+    }
+    if (slowCalls.isEmpty()) {
+      kernel = vector;
+    }
+  }
+
+  /** Returns the shortest time of a call. */
+  private static long measureNanos(ObjIntConsumer<SearchKernel> call, SearchKernel implementation) {
+    long minNanos = Long.MAX_VALUE;
+    for (int i = 0; i < CALLS_PER_TRIAL; i++) {
+      long startNanos = System.nanoTime();
+      call.accept(implementation, i);
+      minNanos = i % 2 == 0 ? Math.min(minNanos, System.nanoTime() - startNanos) : minNanos;
+    }
+    return minNanos;
+  }
+
+  private static ObjIntConsumer<SearchKernel> createComparison(int wordCount, long[] rows) {
+    long[][] records = {new long[SET_COUNT], new long[RECORD_COUNT + wordCount - 1]};
+    int[] codeBits = new int[wordCount];
+    Arrays.fill(codeBits, Long.SIZE);
+    long columns = RecordLayout.createMask(wordCount);
+    FieldMasks masks =
+        new FieldMasks(RecordLayout.create(0, new int[wordCount], codeBits), 0, columns, columns);
+    long[] sets = new long[SET_COUNT];
+    return (kernel, i) -> kernel.comparePairs(records[i % 2], rows, 0, SET_COUNT, masks, sets);
+  }
+
+  /** Returns a call of each kernel. Even indexes give equal work, and odd ones the other paths. */
+  private static List<ObjIntConsumer<SearchKernel>> createCalls() {
+    long[] sets = new long[SET_COUNT];
+    long[] rows = new long[SET_COUNT];
+    for (int i = 0; i < SET_COUNT; i++) {
+      sets[i] = Hashes.mixBits(i) << 1;
+      rows[i] = i % RECORD_COUNT;
+    }
+    long[][] target = new long[2][SET_COUNT];
+    long[][][] sources = {{sets}, {sets, rows}};
+    Signatures group = new Signatures(RECORD_COUNT);
+    System.arraycopy(sets, 0, group.words, 0, RECORD_COUNT);
+    Arrays.fill(group.distanceLimits, 0, 2, 1);
+    group.size = RECORD_COUNT;
+    long[] pairs = new long[RECORD_COUNT * RECORD_COUNT];
+    PairScreen screen =
+        new PairScreen(0, new int[0], new int[0], new long[1], sets, new SetBuffer(2));
+    SearchKernel.Filter filter = new SearchKernel.Filter(2, 2, 1);
+    return new ArrayList<>(
+        List.of(
+            createComparison(FieldMasks.BLOCK_WORD_COUNT - 1, rows),
+            createComparison(2 * FieldMasks.BLOCK_WORD_COUNT - 1, rows),
+            (kernel, _) -> kernel.screenPairs(screen, group, 0, RECORD_COUNT / 4, pairs),
+            (kernel, i) ->
+                kernel.copyMatching(
+                    sources[i % 2], 0, i % 4 == 3 ? i : SET_COUNT, filter, target, 0),
+            (kernel, i) ->
+                target[0][0] =
+                    kernel.findRefuter(
+                        sets, 0, i % 4 == 3 ? i : SET_COUNT, i % 2 == 0 ? -1 : sets[i], 1),
+            (kernel, i) ->
+                target[0][0] =
+                    kernel.removeRefuted(sets, sets, 0, i % 4 == 3 ? i : SET_COUNT, 1, 1L << i % 2),
+            (kernel, i) ->
+                kernel.retainRefuters(
+                    target[0], target[1], 0, i % 2 == 0 ? SET_COUNT : i, 1, 2, 0)));
+  }
+}

@@ -1,0 +1,104 @@
+package dev.keymine.kernel.region;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.kernel.region.BranchPlanner.Branch;
+import java.lang.ref.WeakReference;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plan that a {@link PlanTree} keeps, with the pairs that wait for its agree sets. Thread-safe.
+ */
+final class PlanNode {
+  private static final long[] NO_WORDS = {};
+  private static final WeakReference<PlanNode> NO_PARENT = new WeakReference<>(null);
+
+  final PlanTree tree;
+  final Plan plan;
+
+  /**
+   * The node of which this is branch {@link #branchIndex}, if any. It must not keep an old tree.
+   */
+  volatile WeakReference<PlanNode> parent = NO_PARENT;
+
+  final int branchIndex;
+
+  /** The route columns that are left to split by. A node with any has only the next as a branch. */
+  final int remainingRouteLength;
+
+  /** What selecting the node's agree sets and planning costs, in scanned sets. */
+  final long cost;
+
+  /** Where the tree's table has this node. */
+  final int offset;
+
+  /** The more branches a pair agrees on, the more often its rows are split again. */
+  final double depthFactor;
+
+  volatile @Nullable PairScreen screen;
+
+  /** What the groups without a screen have cost. Threads may lose each other's updates. */
+  float unscreenedCost;
+
+  private final AtomicReferenceArray<PlanNode> children;
+
+  /** Pair after pair, so that adding one touches little memory. */
+  @GuardedBy("this")
+  private long[] pendingWords = NO_WORDS;
+
+  @GuardedBy("this")
+  private int pendingCount;
+
+  PlanNode(
+      PlanTree tree, Plan plan, int branchIndex, int remainingRouteLength, long cost, int offset) {
+    this.tree = tree;
+    this.plan = plan;
+
+    this.branchIndex = branchIndex;
+    this.remainingRouteLength = remainingRouteLength;
+    this.cost = cost;
+    this.offset = offset;
+    children = new AtomicReferenceArray<>(plan.branches().size());
+    double factor = 1;
+    for (Branch branch : plan.branches()) {
+      factor *= 1 + plan.order().agreementRates()[branch.column()] / 2;
+    }
+    depthFactor = factor;
+  }
+
+  @Nullable PlanNode findChild(int index) {
+    return children.get(index);
+  }
+
+  void setChild(int index, @Nullable PlanNode child) {
+    children.set(index, child);
+  }
+
+  /** Appends pair {@code index} of {@code pairs}, and returns the number of pending pairs. */
+  synchronized int addPendingPair(SetBuffer pairs, int index) {
+    int start = pendingCount * pairs.words.length;
+    if (start == pendingWords.length) {
+      pendingWords = Arrays.copyOf(pendingWords, 2 * start + 16 * pairs.words.length);
+    }
+    for (int w = 0; w < pairs.words.length; w++) {
+      pendingWords[start + w] = pairs.words[w][index];
+    }
+    return ++pendingCount;
+  }
+
+  /** Moves the pending pairs to {@code target}, whose pairs they replace. */
+  synchronized void takePendingPairs(SetBuffer target) {
+    target.size = 0;
+    target.reserveSets(pendingCount);
+    target.size = pendingCount;
+    for (int w = 0; w < target.words.length; w++) {
+      long[] words = target.words[w];
+      for (int i = 0; i < pendingCount; i++) {
+        words[i] = pendingWords[i * target.words.length + w];
+      }
+    }
+    pendingWords = NO_WORDS;
+    pendingCount = 0;
+  }
+}

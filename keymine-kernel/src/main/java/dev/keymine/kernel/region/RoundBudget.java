@@ -1,0 +1,105 @@
+package dev.keymine.kernel.region;
+
+/**
+ * The resources of one round. A small memory pool gets smaller chunks, and then fewer threads.
+ *
+ * @param treeBytes the size at which a {@link PlanTree} is replaced by an empty one
+ * @param maxWitnessCount the task's witness budget, or fewer if the threads' copies need that
+ * @param maxSharedGroupSize the rows, of all groups together, of which every thread can hold a copy
+ * @param totalBytes what the round must reserve, beyond the reservation of its exchange
+ */
+record RoundBudget(
+    RoundLimits limits,
+    int threadCount,
+    long treeBytes,
+    long maxPendingPairCount,
+    long maxWitnessCount,
+    long maxSharedGroupSize,
+    long totalBytes) {
+  /**
+   * The threads of a round get this fraction of the pool, and its lists of rows as much again.
+   * Three rounds must fit beside their waves, which take 60%.
+   */
+  private static final int THREAD_DIVISOR = 24;
+
+  /** Its plans get at most this fraction, and its pending pairs as much again. */
+  private static final int TREE_DIVISOR = 48;
+
+  private static final int MIN_CHUNK_ROW_COUNT = 128;
+
+  /** The arrays of the splitter and of the filter. */
+  private static final int BYTES_PER_CHUNK_ROW = 128;
+
+  /** The same with a second splitter and larger screens, for records that flag new rows. */
+  private static final int BYTES_PER_FLAGGED_CHUNK_ROW = 320;
+
+  private static final int FIXED_THREAD_BYTES = 128 << 10;
+
+  /**
+   * The rows of a partition are listed once for each column of the path that keeps most of them.
+   */
+  private static final int BYTES_PER_PARTITION_ROW = 24;
+
+  /** A thread that takes over a group lists its rows, with room for its pieces. */
+  private static final int BYTES_PER_SHARED_ROW = 10;
+
+  /**
+   * A thread's copies of the agree sets shrink with each column of the path, and add up to this.
+   */
+  private static final int SET_COPIES_PER_THREAD = 1;
+
+  /** The index, and the plan of the whole region or the sort of the index. */
+  private static final int SHARED_SET_COPIES = 4;
+
+  /** The round's own witnesses get this fraction of the pool, which few rounds use. */
+  private static final int WITNESS_DIVISOR = 8;
+
+  /**
+   * Growing lists of a witness: the index and its sort, its rows, and each thread's selections and
+   * plans.
+   */
+  private static final int SHARED_WITNESS_COPIES = 8;
+
+  private static final int WITNESS_COPIES_PER_THREAD = 3;
+
+  private static final int MAX_TREE_BYTES_PER_ROW = 1 << 14;
+
+  static RoundBudget create(
+      RoundTask task,
+      long rowCount,
+      int maxPartitionRowCount,
+      long poolBytes,
+      int availableThreadCount) {
+    long setBytes = (long) Long.BYTES * task.agreeSets().length;
+    long coverBytes = setBytes * task.agreeSets()[0].length;
+    long shareBytes = poolBytes / THREAD_DIVISOR;
+    RoundLimits limits = task.limits();
+    long chunkRowBytes =
+        task.lostSets() == null ? BYTES_PER_CHUNK_ROW : BYTES_PER_FLAGGED_CHUNK_ROW;
+    int chunkRowCount =
+        (int)
+            Math.min(
+                Math.min(limits.chunkRowCount(), Math.max(2, rowCount)),
+                Math.max(
+                    MIN_CHUNK_ROW_COUNT, shareBytes / availableThreadCount / 2 / chunkRowBytes));
+    long threadBytes =
+        FIXED_THREAD_BYTES + chunkRowBytes * chunkRowCount + SET_COPIES_PER_THREAD * coverBytes;
+    int threadCount = Math.clamp(shareBytes / threadBytes, 1, availableThreadCount);
+    long rowBytes =
+        Math.min(
+            shareBytes,
+            BYTES_PER_PARTITION_ROW
+                * Math.min(rowCount, (long) threadCount * maxPartitionRowCount));
+    long treeBytes = Math.min(poolBytes / TREE_DIVISOR, MAX_TREE_BYTES_PER_ROW * rowCount);
+    long witnessBytes =
+        setBytes * (SHARED_WITNESS_COPIES + WITNESS_COPIES_PER_THREAD * threadCount);
+    return new RoundBudget(
+        new RoundLimits(chunkRowCount, limits.maxPairedGroupSize(), limits.planCost()),
+        threadCount,
+        treeBytes,
+        treeBytes / 2 / (setBytes + Long.BYTES),
+        Math.clamp(poolBytes / WITNESS_DIVISOR / witnessBytes, 1, task.witnessBudget()),
+        Math.max(chunkRowCount, shareBytes / threadCount / BYTES_PER_SHARED_ROW),
+        threadCount * threadBytes + rowBytes + 2 * treeBytes + SHARED_SET_COPIES * coverBytes);
+  }
+}

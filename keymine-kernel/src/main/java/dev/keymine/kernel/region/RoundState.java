@@ -1,0 +1,212 @@
+package dev.keymine.kernel.region;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.kernel.record.Witnesses;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the threads of a {@link RegionRound} share: rows, agree sets and plans. Thread-safe. */
+final class RoundState {
+  /** What twice the agree sets are expected to save of each unit of work, in scanned sets. */
+  private static final int REPLAN_GAIN = 4;
+
+  /**
+   * The budgets apply between steps. One step can have millions of pairs, so it may exceed them
+   * only by this factor.
+   */
+  private static final int HARD_LIMIT_FACTOR = 2;
+
+  private static final int MIN_EXCESS_WITNESS_COUNT = 64;
+
+  final KernelSelector kernels;
+  final RoundTask task;
+  final long[][] partitions;
+  final RoundBudget budget;
+  final RowComparator comparator;
+  final SetIndex sets;
+  final Witnesses.Builder witnessRows;
+
+  /** Nodes whose pending pairs are to be checked before any more groups are searched. */
+  final Queue<PlanNode> dueNodes = new ConcurrentLinkedQueue<>();
+
+  private final BooleanSupplier cancelled;
+  private final int @Nullable [] digestFields;
+
+  /** By partition, the index of its first row in the round. */
+  private final int[] partitionStarts;
+
+  private final AtomicLong pendingPairCount = new AtomicLong();
+  private final AtomicLong planningWork = new AtomicLong();
+  private volatile PlanTree tree;
+  private volatile boolean overflowed;
+
+  /** The work since {@link #tree} was started. */
+  @GuardedBy("this")
+  private long treeWorkCount;
+
+  /** The nodes that may have pending pairs, and are not due. */
+  @GuardedBy("this")
+  private final Set<PlanNode> waitingNodes = new HashSet<>();
+
+  RoundState(
+      KernelSelector kernels,
+      RoundTask task,
+      long[][] partitions,
+      RoundBudget budget,
+      BooleanSupplier cancelled) {
+    this.kernels = kernels;
+    this.task = task;
+    this.partitions = partitions;
+    this.budget = budget;
+    this.cancelled = cancelled;
+    comparator = new RowComparator(kernels, task);
+    sets = new SetIndex(kernels, task.agreeSets(), task.region().allowed());
+    tree = new PlanTree(comparator.setWordCount, task.agreeSets()[0].length);
+    witnessRows = new Witnesses.Builder(comparator.setWordCount);
+    int[] columnIndexes = task.digestColumnIndexes();
+    digestFields =
+        columnIndexes == null
+            ? null
+            : Arrays.stream(columnIndexes).map(task.layout()::findField).toArray();
+    partitionStarts = new int[partitions.length];
+    for (int i = 1; i < partitions.length; i++) {
+      // The gap keeps the starts of empty partitions distinct.
+      partitionStarts[i] = Math.addExact(partitionStarts[i - 1], countRows(i - 1) + 1);
+    }
+  }
+
+  int countRows(int partition) {
+    return (partitions[partition].length - 1) / comparator.recordWordCount;
+  }
+
+  /**
+   * Returns whether the round has failed, is stopped or has overflowed, so that any work may be
+   * left out.
+   */
+  boolean isCancelled() {
+    return overflowed || cancelled.getAsBoolean();
+  }
+
+  /** Ends the round as an overflow does, once its plans exceed the task's limit. */
+  void countPlanningWork(long work) {
+    if (task.planningWorkLimit() != RoundTask.UNLIMITED_PLANNING_WORK
+        && planningWork.addAndGet(work) > task.planningWorkLimit()) {
+      overflowed = true;
+    }
+  }
+
+  boolean hasExceededPlanningWorkLimit() {
+    return planningWork.get() > task.planningWorkLimit();
+  }
+
+  PlanTree getTree() {
+    return tree;
+  }
+
+  /** Returns whether {@code planTree} has not been replaced. */
+  boolean isGrowing(PlanTree planTree) {
+    return planTree.equals(tree);
+  }
+
+  /** Returns child {@code index} of {@code node}, unless it is unplanned or outdated. */
+  @Nullable PlanNode findChild(PlanNode node, int index) {
+    PlanNode child = node.findChild(index);
+    return child != null && isGrowing(child.tree) ? child : null;
+  }
+
+  /** Turns the offsets of a pair of records of a partition into their indexes in the round. */
+  long locatePair(int partition, long rows) {
+    int first = partitionStarts[partition] + (int) (rows >>> 32) / comparator.recordWordCount;
+    int second = partitionStarts[partition] + (int) rows / comparator.recordWordCount;
+    return (long) first << 32 | second;
+  }
+
+  /** Reports the agree set of a located pair of {@code rows} that refutes something new. */
+  void reportWitness(long[] agreeSet, long rows) {
+    if (sets.getWitnessCount()
+        >= HARD_LIMIT_FACTOR * budget.maxWitnessCount() + MIN_EXCESS_WITNESS_COUNT) {
+      overflowed = true;
+      return;
+    }
+    sets.addWitness(agreeSet);
+    if (digestFields != null) {
+      witnessRows.addWitness(
+          agreeSet,
+          computeDigest((int) (rows >>> 32), digestFields),
+          computeDigest((int) rows, digestFields));
+    }
+  }
+
+  boolean isWitnessBudgetSpent() {
+    return sets.getWitnessCount() >= budget.maxWitnessCount() || isCancelled();
+  }
+
+  /** Returns whether pairs must be checked now, and not after the current step. */
+  boolean hasExcessPendingPairs() {
+    return pendingPairCount.get() > HARD_LIMIT_FACTOR * budget.maxPendingPairCount();
+  }
+
+  /** Returns whether {@code planTree} may keep a further plan before the current step ends. */
+  boolean canKeepPlan(PlanTree planTree) {
+    return isGrowing(planTree) && planTree.getByteCount() <= HARD_LIMIT_FACTOR * budget.treeBytes();
+  }
+
+  void countPendingPairs(int count) {
+    pendingPairCount.addAndGet(count);
+  }
+
+  synchronized void addWaitingNode(PlanNode node) {
+    waitingNodes.add(node);
+  }
+
+  /**
+   * Starts a new tree if this one is too large, or new agree sets are likely to repay its plans.
+   */
+  synchronized void countWork(long workCount) {
+    kernels.countWork(workCount);
+    treeWorkCount += workCount;
+    long setCount = (long) task.agreeSets()[0].length + sets.getWitnessCount();
+    double newShare = 1 - (double) tree.initialSetCount / setCount;
+    boolean replans =
+        tree.getByteCount() > budget.treeBytes()
+            || newShare * (double) treeWorkCount * REPLAN_GAIN > (double) tree.getCost();
+    if (replans) {
+      tree.unlinkNodes();
+      tree = new PlanTree(comparator.setWordCount, setCount);
+      treeWorkCount = 0;
+    }
+    if (replans || pendingPairCount.get() > budget.maxPendingPairCount()) {
+      queueWaitingNodes();
+    }
+  }
+
+  /** Makes all waiting nodes due, the most selective paths first. */
+  synchronized void queueWaitingNodes() {
+    List<PlanNode> nodes = new ArrayList<>(waitingNodes);
+    nodes.sort(
+        (first, second) -> second.plan.region().path().compareUnsigned(first.plan.region().path()));
+    dueNodes.addAll(nodes);
+    waitingNodes.clear();
+  }
+
+  private long computeDigest(int rowIndex, int[] fields) {
+    int position = Arrays.binarySearch(partitionStarts, rowIndex);
+    int partition = position < 0 ? ~position - 1 : position;
+    int row = (rowIndex - partitionStarts[partition]) * comparator.recordWordCount;
+    RecordLayout layout = task.layout();
+    long digest = 0;
+    for (int field : fields) {
+      digest = Witnesses.extendDigest(digest, layout.readField(partitions[partition], row, field));
+    }
+    return digest;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.keymine.kernel.region;
+
+import dev.keymine.kernel.record.RecordLayout;
+
+/**
+ * Reads and compares the records of a wide stream. A pair of rows is one word with the offsets of
+ * both records. Immutable.
+ */
+final class RowComparator {
+  final int recordWordCount;
+  final int setWordCount;
+  final boolean nullsDistinct;
+  private final KernelSelector kernels;
+
+  // By bit.
+  private final int[] offsets;
+  private final int[] codeBits;
+
+  /** By word of a column set. */
+  private final FieldMasks[] masks;
+
+  RowComparator(KernelSelector kernels, RoundTask task) {
+    this.kernels = kernels;
+    RecordLayout layout = task.layout();
+    long[] sent = task.sentColumns().words();
+    recordWordCount = layout.getWordCount();
+    setWordCount = sent.length;
+    nullsDistinct = task.nullsDistinct();
+    offsets = new int[setWordCount * Long.SIZE];
+    codeBits = new int[offsets.length];
+    int[] bits = task.sentColumns().toArray();
+    for (int field = 0; field < bits.length; field++) {
+      offsets[bits[field]] = layout.offsets()[field];
+      codeBits[bits[field]] = layout.getCodeBits(field);
+    }
+    masks = new FieldMasks[setWordCount];
+    for (int w = 0, field = 0; w < setWordCount; field += Long.bitCount(sent[w++])) {
+      masks[w] = new FieldMasks(layout, field, sent[w], sent[w] | task.region().path().words()[w]);
+    }
+  }
+
+  int getOffset(int column) {
+    return offsets[column];
+  }
+
+  int getCodeBits(int column) {
+    return codeBits[column];
+  }
+
+  /** Writes the code of {@code column} in {@code count} of {@code rows}, from {@code start}. */
+  void readCodes(long[] records, int[] rows, int start, int count, int column, long[] codes) {
+    int offset = offsets[column];
+    long mask = RecordLayout.createMask(codeBits[column]);
+    if (offset % Long.SIZE + codeBits[column] <= Long.SIZE) {
+      int word = offset / Long.SIZE;
+      for (int i = 0; i < count; i++) {
+        codes[i] = records[rows[start + i] + word] >>> offset & mask;
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        codes[i] = RecordLayout.readBits(records, rows[start + i], offset) & mask;
+      }
+    }
+  }
+
+  /** Writes the agree set of two rows. */
+  void compareRows(long[] records, int first, int second, long[] agreeSet) {
+    for (int w = 0; w < setWordCount; w++) {
+      FieldMasks fields = masks[w];
+      long differing = nullsDistinct ? findNulls(records, first, fields) : 0;
+      for (int word = fields.startWord; word < fields.endWord; word++) {
+        differing |=
+            fields.findNonZero(
+                records[first + word] ^ records[second + word], word - fields.startWord);
+      }
+      agreeSet[w] = fields.comparedColumns & ~differing;
+    }
+  }
+
+  /** Writes the agree sets of {@code pairs}, whose last array is the rows. */
+  void comparePairs(long[] records, SetBuffer pairs) {
+    long[] rows = pairs.words[setWordCount];
+    for (int w = 0; w < setWordCount; w++) {
+      long[] sets = pairs.words[w];
+      kernels.getKernel().comparePairs(records, rows, 0, pairs.size, masks[w], sets);
+      for (int i = 0; nullsDistinct && i < pairs.size; i++) {
+        sets[i] &= ~findNulls(records, (int) rows[i], masks[w]);
+      }
+    }
+  }
+
+  private static long findNulls(long[] records, int row, FieldMasks fields) {
+    long columns = 0;
+    long nonNull = 0;
+    for (int i = 0; i < fields.endWord - fields.startWord; i++) {
+      columns |= fields.columns[i];
+      nonNull |= fields.findNonZero(records[row + fields.startWord + i], i);
+    }
+    return columns & ~nonNull;
+  }
+}

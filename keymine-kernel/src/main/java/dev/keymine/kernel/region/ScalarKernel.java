@@ -1,0 +1,84 @@
+package dev.keymine.kernel.region;
+
+import java.util.Arrays;
+
+/** The loops without vector instructions. */
+public class ScalarKernel implements SearchKernel {
+  @Override
+  public boolean isSupported() {
+    return true;
+  }
+
+  @Override
+  public void comparePairs(
+      long[] records, long[] rows, int start, int end, FieldMasks masks, long[] sets) {
+    Arrays.fill(sets, start, end, masks.comparedColumns);
+    for (int word = masks.startWord; word < masks.endWord; word++) {
+      long lowBits = masks.lowBits[word - masks.startWord];
+      long highBits = masks.highBits[word - masks.startWord];
+      long columns = masks.columns[word - masks.startWord];
+      for (int i = start; i < end; i++) {
+        long difference = records[(int) (rows[i] >>> 32) + word] ^ records[(int) rows[i] + word];
+        sets[i] &= ~FieldMasks.findNonZero(difference, lowBits, highBits, columns);
+      }
+    }
+  }
+
+  @Override
+  public int screenPairs(PairScreen screen, Signatures group, int start, int end, long[] pairs) {
+    int count = 0;
+    for (int i = start; i < end; i++) {
+      count = screen.addPassing(group.words, i, group.size, pairs, count);
+    }
+    return count;
+  }
+
+  @Override
+  public int copyMatching(
+      long[][] source, int start, int end, Filter filter, long[][] target, int targetStart) {
+    long[] sets = source[0];
+    long[] rows = source[source.length - 1];
+    long[] targetSets = target[0];
+    long[] targetRows = target[source.length - 1];
+    int count = targetStart;
+    for (int i = start; i < end; i++) {
+      long set = sets[i];
+      targetRows[count] = rows[i];
+      targetSets[count] = set;
+      count += filter.countMatch(set);
+    }
+    return count;
+  }
+
+  @Override
+  public int findRefuter(long[] sets, int start, int end, long lhs, long rhs) {
+    int i = start;
+    while (i < end && ((lhs & ~sets[i]) != 0 || (rhs & ~sets[i]) == 0)) {
+      i++;
+    }
+    return i;
+  }
+
+  @Override
+  public long removeRefuted(long[] sets, long[] refuted, int start, int end, int column, long rhs) {
+    long remaining = rhs;
+    for (int i = start; i < end && remaining != 0; i++) {
+      remaining &= ~(refuted[i] & (sets[i] << ~column >> 63));
+    }
+    return remaining;
+  }
+
+  @Override
+  public int retainRefuters(
+      long[] sets, long[] refuted, int start, int end, int column, long closure, int targetStart) {
+    int count = targetStart;
+    for (int i = start; i < end; i++) {
+      long set = sets[i];
+      long kept = refuted[i] & (closure | set << ~column >> 63);
+      sets[count] = set;
+      refuted[count] = kept;
+      count += (int) ((kept | -kept) >>> 63);
+    }
+    return count;
+  }
+}

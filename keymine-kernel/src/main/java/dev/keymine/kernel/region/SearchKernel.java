@@ -1,0 +1,57 @@
+package dev.keymine.kernel.region;
+
+/**
+ * The inner loops of the search, on sets of one word. Implementations are stateless and give equal
+ * results, so a round may change between them at any call.
+ */
+public interface SearchKernel {
+  /**
+   * Accepts a set that has, of the {@code fixed} columns, exactly the {@code path}, and lacks a
+   * member of {@code rhs}.
+   */
+  record Filter(long path, long fixed, long rhs) {
+    /** Returns 1 if {@code set} is accepted and otherwise 0, without a branch. */
+    int countMatch(long set) {
+      long mismatched = (set & fixed) ^ path;
+      long differing = rhs & ~set;
+
+      return (int) ((~(mismatched | -mismatched) & (differing | -differing)) >>> 63);
+    }
+  }
+
+  /** Returns whether this processor has the instructions that the loops are written for. */
+  boolean isSupported();
+
+  /** Writes the columns on which the codes of each pair of {@code rows} are equal. */
+  void comparePairs(long[] records, long[] rows, int start, int end, FieldMasks masks, long[] sets);
+
+  /**
+   * Writes the pairs of a row from {@code start} to {@code end} and a later one that pass {@code
+   * screen}, each as two indexes in {@code group}, and returns their number. The range is a
+   * multiple of eight long, and {@code pairs} has room for its product with the group's size.
+   */
+  int screenPairs(PairScreen screen, Signatures group, int start, int end, long[] pairs);
+
+  /**
+   * Copies the accepted sets of {@code source[0]} to {@code target[0]} from {@code targetStart} on,
+   * with the elements of the last array of each, and returns their end. The target has room for
+   * all.
+   */
+  int copyMatching(
+      long[][] source, int start, int end, Filter filter, long[][] target, int targetStart);
+
+  /** Returns the first set that contains {@code lhs} and not all of {@code rhs}, or {@code end}. */
+  int findRefuter(long[] sets, int start, int end, long lhs, long rhs);
+
+  /**
+   * Returns {@code rhs} without what is {@code refuted} by the sets that contain {@code column}.
+   */
+  long removeRefuted(long[] sets, long[] refuted, int start, int end, int column, long rhs);
+
+  /**
+   * Restricts what is {@code refuted} by the sets that lack {@code column} to its {@code closure}.
+   * Moves those that still refute something to {@code targetStart}, and returns their end.
+   */
+  int retainRefuters(
+      long[] sets, long[] refuted, int start, int end, int column, long closure, int targetStart);
+}

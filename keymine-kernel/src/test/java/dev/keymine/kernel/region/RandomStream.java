@@ -1,0 +1,124 @@
+package dev.keymine.kernel.region;
+
+import dev.keymine.kernel.record.CodeSource;
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.SetList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a wide stream. Columns are numbered from 1, and the last is determined by the route.
+ */
+final class RandomStream {
+  final SplittableRandom random;
+  final int columnCount;
+  final boolean nullsDistinct;
+  final ColumnSet empty;
+  final ColumnSet sentColumns;
+  final RecordLayout layout;
+
+  /** By row and column. */
+  final List<long[]> rows = new ArrayList<>();
+
+  /** The rows that are flagged as new, by identity. */
+  final Set<long[]> newRows = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Null for tasks that ignore the flags. */
+  long @Nullable [][] lostSets;
+
+  RandomStream(long seed, int columnCount, int maxRowCount, int maxCodeBits) {
+    this.columnCount = columnCount;
+    random = new SplittableRandom(seed);
+    nullsDistinct = random.nextInt(3) == 0;
+    empty = ColumnSet.empty(columnCount + 2);
+    int[] columns = IntStream.rangeClosed(1, columnCount).toArray();
+    sentColumns = empty.with(columns);
+    int[] codeBits =
+        Arrays.stream(columns)
+            .map(_ -> 1 + random.nextInt(random.nextBoolean() ? 4 : maxCodeBits))
+            .toArray();
+    layout = RecordLayout.create(0, columns, codeBits).appendField(RecordLayout.NEW_ROW_COLUMN, 1);
+    for (int count = random.nextInt(2, maxRowCount); count > 0; count--) {
+      rows.add(new long[columnCount + 1]);
+    }
+    for (int column : columns) {
+      int bits = codeBits[column - 1];
+      // Shifted codes differ only in high bits, which the first digits lack.
+      long mask = RecordLayout.createMask(bits) & -1L << (random.nextInt(4) == 0 ? bits / 2 : 0);
+      long[] values = random.longs(random.nextInt(2, 24)).map(code -> code & mask).toArray();
+      double heavyShare = random.nextInt(4) == 0 ? 0.6 : 0;
+      for (long[] row : rows) {
+        row[column] = values[random.nextDouble() < heavyShare ? 0 : random.nextInt(values.length)];
+      }
+    }
+  }
+
+  int drawColumn() {
+    return random.nextInt(1, columnCount + 1);
+  }
+
+  ColumnSet drawSet(int maxSize) {
+    return empty.with(IntStream.generate(this::drawColumn).limit(maxSize).toArray());
+  }
+
+  RoundTask createTask(
+      PairRegion region,
+      ColumnSet route,
+      List<ColumnSet> knownSets,
+      int witnessBudget,
+      RoundLimits limits) {
+    SetList sets = new SetList(empty.words().length);
+    knownSets.forEach(set -> sets.add(set.words()));
+    return new RoundTask(
+        layout,
+        nullsDistinct,
+        region,
+        route,
+        sentColumns,
+        IntStream.range(0, columnCount + 2).mapToObj(bit -> empty.with(bit)).toList(),
+        BranchPlanner.selectSets(new KernelSelector(new ScalarKernel()), sets, region),
+        region.rhs(),
+        witnessBudget,
+        RoundTask.UNLIMITED_PLANNING_WORK,
+        limits,
+        null,
+        lostSets);
+  }
+
+  long[] packRecords(List<long[]> selectedRows) {
+    long[] records = new long[selectedRows.size() * layout.getWordCount() + 1];
+    for (int row = 0; row < selectedRows.size(); row++) {
+      int flagOffset = layout.offsets()[columnCount];
+      records[row * layout.getWordCount() + flagOffset / Long.SIZE] =
+          newRows.contains(selectedRows.get(row)) ? 1L << flagOffset : 0;
+      for (int field = 0; field < columnCount; field++) {
+        for (int bit = 0; bit < layout.getCodeBits(field); bit++) {
+          int offset = layout.offsets()[field] + bit;
+          records[row * layout.getWordCount() + offset / Long.SIZE] |=
+              (selectedRows.get(row)[field + 1] >>> bit & 1) << offset;
+        }
+      }
+    }
+    return records;
+  }
+
+  /** Returns the agree set of two rows that agree on the route. */
+  ColumnSet computeAgreeSet(long[] first, long[] second) {
+    long[] words = empty.with(columnCount + 1).words();
+    for (int column = 1; column <= columnCount; column++) {
+      if (first[column] == second[column]
+          && !(nullsDistinct && first[column] == CodeSource.NULL_CODE)) {
+        words[column / Long.SIZE] |= 1L << column;
+      }
+    }
+    return new ColumnSet(words);
+  }
+}
