@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -92,8 +93,7 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
     SegmentGlob glob = new SegmentGlob(segments);
     Map<List<String>, FileReference> candidates = new LinkedHashMap<>();
     Map<String, String> metadataDirectories = new TreeMap<>();
-    store.visitTree(
-        directory,
+    Consumer<FileStore.Entry> visitor =
         entry -> {
           String path = entry.file().path();
           String tableDirectory = TableDirectories.findMarkedDirectory(path);
@@ -108,7 +108,14 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
             candidates.put(names, entry.file());
             InputErrors.checkFileCount(candidates.size());
           }
-        });
+        };
+    // The whole directory is tried first: it shows the markers beside the matches, and a directory
+    // bucket accepts no other prefix. A policy may cover only a prefix such as unload/orders_.
+    String namePrefix = segments.isEmpty() ? "" : segments.getFirst().split("[*?\\[{]", 2)[0];
+    if (!store.tryVisitTree(directory, "", visitor)
+        && (namePrefix.isEmpty() || !store.tryVisitTree(directory, namePrefix, visitor))) {
+      return List.of(getUnlistedObject(pattern, directory));
+    }
     candidates.keySet().removeIf(names -> !glob.matchesPath(names));
     List<FileReference> matches = List.copyOf(candidates.values());
     Function<String, FileReference> fileLookup = createFileLookup(matches);
@@ -131,5 +138,26 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
     });
     FileReference named = matches.isEmpty() ? store.findFile(pattern) : null;
     return named == null ? matches : List.of(named);
+  }
+
+  /** Returns the object with the key {@code path}, which needs no permission to list. */
+  private FileReference getUnlistedObject(String path, String directory) {
+    String cause = "no object with content has this key";
+    try {
+      FileReference file = store.findFile(path);
+      // An empty object may be the marker of a directory.
+      if (file != null && file.sizeBytes() > 0) {
+        return file;
+      }
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+        throw e;
+      }
+      cause = e.getMessage();
+    }
+    throw new KeymineException(
+        ErrorCode.SHARD_UNAVAILABLE,
+        "Cannot list %s: S3 answered 403 AccessDenied; grant s3:ListBucket for it, or pass the key of each object (%s)"
+            .formatted(directory, cause));
   }
 }

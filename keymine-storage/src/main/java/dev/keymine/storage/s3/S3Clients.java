@@ -36,6 +36,8 @@ final class S3Clients {
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(5);
   static final BackoffStrategy BACKOFF =
       BackoffStrategy.exponentialDelayHalfJitter(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+  static final String CHANGED_OBJECT = "the object has changed since it was listed";
+
   private static final int PRECONDITION_FAILED = 412;
 
   /** By endpoint; the empty string is the default. */
@@ -66,7 +68,7 @@ final class S3Clients {
           : String.valueOf(failure.getMessage());
     }
     if (response.statusCode() == PRECONDITION_FAILED) {
-      return "the object has changed since it was listed";
+      return CHANGED_OBJECT;
     }
     String code = response.awsErrorDetails().errorCode();
     return "S3 answered " + response.statusCode() + (code == null ? "" : " " + code);

@@ -79,6 +79,7 @@ final class S3InputStream extends InputStream {
   }
 
   private int readResponse(byte[] buffer, int bufferOffset, int length) throws IOException {
+    boolean isFirstRead = response == null;
     if (response == null) {
       responseEndOffset = offset + Math.min(nextRequestBytes, endOffset - offset);
       nextRequestBytes = Long.MAX_VALUE;
@@ -88,6 +89,10 @@ final class S3InputStream extends InputStream {
     int count = response.read(buffer, bufferOffset, length);
     if (count < 0) {
       throw new EOFException("the response ended at offset " + offset);
+    }
+    if (isFirstRead) {
+      // A byte of the body shows that the header was not cut inside its ETag.
+      checkVersion(response.response().eTag());
     }
     offset += count;
     if (offset == responseEndOffset) {
@@ -114,6 +119,19 @@ final class S3InputStream extends InputStream {
       throw abortResponse(
           "the object has %s bytes, expected %d".formatted(range.group(1), file.sizeBytes()));
     }
+  }
+
+  /** Some stores ignore {@code If-Match}, and would return ranges of different versions. */
+  private void checkVersion(@Nullable String eTag) {
+    String version = file.version();
+    if (eTag != null && version != null && !unquoteTag(eTag).equals(unquoteTag(version))) {
+      throw abortResponse(S3Clients.CHANGED_OBJECT);
+    }
+  }
+
+  /** Some stores omit the quotes in listings, and a proxy may mark a tag as weak. */
+  private static String unquoteTag(String eTag) {
+    return (eTag.startsWith("W/") ? eTag.substring(2) : eTag).replace("\"", "");
   }
 
   private KeymineException abortResponse(String cause) {

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -65,20 +64,18 @@ public record S3Store(@Nullable String endpoint, SharedDisk scratchDisk) impleme
   @Override
   public List<Entry> listDirectory(String directory, String firstName) {
     S3Path parent = S3Path.parse(directory);
-    // The listing starts after the given key, so that key must precede firstName.
-    String precedingName = firstName.substring(0, Math.max(0, firstName.length() - 1));
     List<Entry> entries = new ArrayList<>();
-    visitObjects(
-        parent,
-        request ->
-            request
-                .delimiter("/")
-                .startAfter(precedingName.isEmpty() ? null : parent.getPrefix() + precedingName),
-        entry -> {
-          if (entry.name().compareTo(firstName) >= 0) {
-            entries.add(entry);
-          }
-        });
+    // Directory buckets support neither start-after nor sorted listings.
+    ListObjectsV2Request request = describeListing(parent).delimiter("/").build();
+    var _ =
+        S3Clients.call(
+            endpoint,
+            directory,
+            client ->
+                entries.addAll(
+                    streamEntries(parent, streamPages(client, request))
+                        .filter(entry -> entry.name().compareTo(firstName) >= 0)
+                        .toList()));
     entries.sort(Comparator.comparing(Entry::name));
     return entries;
   }
@@ -101,29 +98,31 @@ public record S3Store(@Nullable String endpoint, SharedDisk scratchDisk) impleme
   }
 
   /**
-   * * Passes each object at any depth below {@code directory} to {@code visitor}, named by its path
-   * from there.
+   * Passes each object at any depth below {@code directory} to {@code visitor}, named by its path
+   * from there, if that name starts with {@code namePrefix}.
+   *
+   * @return false if the credentials may not list these objects
    */
-  public void visitTree(String directory, Consumer<Entry> visitor) {
-    visitObjects(S3Path.parse(directory), UnaryOperator.identity(), visitor);
+  public boolean tryVisitTree(String directory, String namePrefix, Consumer<Entry> visitor) {
+    S3Path parent = S3Path.parse(directory);
+    ListObjectsV2Request request =
+        describeListing(parent).prefix(parent.getPrefix() + namePrefix).build();
+    return S3Clients.call(
+        endpoint,
+        directory,
+        client -> {
+          Optional<Stream<ListObjectsV2Response>> pages = tryStreamPages(client, request);
+          pages.ifPresent(permitted -> streamEntries(parent, permitted).forEach(visitor));
+          return pages.isPresent();
+        });
   }
 
-  private void visitObjects(
-      S3Path parent, UnaryOperator<ListObjectsV2Request.Builder> options, Consumer<Entry> visitor) {
-    ListObjectsV2Request request = options.apply(describeListing(parent)).build();
-    var _ =
-        S3Clients.call(
-            endpoint,
-            parent.toString(),
-            client -> {
-              streamPages(client, request)
-                  .flatMap(page -> page.contents().stream())
-                  // Consoles and Hadoop mark a directory with an empty object.
-                  .filter(
-                      object -> !object.key().endsWith("/") && !object.key().endsWith("_$folder$"))
-                  .forEach(object -> visitor.accept(createEntry(parent, object)));
-              return request;
-            });
+  private static Stream<Entry> streamEntries(S3Path parent, Stream<ListObjectsV2Response> pages) {
+    return pages
+        .flatMap(page -> page.contents().stream())
+        // Consoles and Hadoop mark a directory with an empty object.
+        .filter(object -> !object.key().endsWith("/") && !object.key().endsWith("_$folder$"))
+        .map(object -> createEntry(parent, object));
   }
 
   private static Entry createEntry(S3Path parent, S3Object object) {
@@ -153,6 +152,19 @@ public record S3Store(@Nullable String endpoint, SharedDisk scratchDisk) impleme
         .map(Optional::orElseThrow);
   }
 
+  /** Like {@link #streamPages}, but empty if the credentials may not list the first page. */
+  private static Optional<Stream<ListObjectsV2Response>> tryStreamPages(
+      S3Client client, ListObjectsV2Request request) {
+    try {
+      return Optional.of(streamPages(client, request));
+    } catch (S3Exception e) {
+      if ("AccessDenied".equals(e.awsErrorDetails().errorCode())) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
   /** The SDK's paginator would take a truncated page without a token for the last one. */
   private static Optional<String> findNextToken(
       ListObjectsV2Response page, Set<String> usedTokens) {
@@ -173,19 +185,11 @@ public record S3Store(@Nullable String endpoint, SharedDisk scratchDisk) impleme
     return S3Clients.call(
         endpoint,
         path,
-        client -> {
-          Stream<ListObjectsV2Response> pages;
-          try {
-            pages = streamPages(client, request);
-          } catch (S3Exception e) {
-            // A policy may cover only the table's prefix, and its ancestors are tried too.
-            if ("AccessDenied".equals(e.awsErrorDetails().errorCode())) {
-              return false;
-            }
-            throw e;
-          }
-          return pages.anyMatch(page -> !page.contents().isEmpty());
-        });
+        // A policy may cover only the table's prefix, and its ancestors are tried too.
+        client ->
+            tryStreamPages(client, request)
+                .orElseGet(Stream::empty)
+                .anyMatch(page -> !page.contents().isEmpty()));
   }
 
   private static ListObjectsV2Request.Builder describeListing(S3Path parent) {

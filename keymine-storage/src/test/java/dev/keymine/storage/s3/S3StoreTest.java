@@ -12,6 +12,7 @@ import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableOptions;
 import java.io.IOException;
 import java.io.InputStream;
@@ -132,7 +133,7 @@ class S3StoreTest {
   void refusesATruncatedListingWithoutANewToken(String token) throws IOException {
     S3Store store = startStore(exchange -> sendPage(exchange, formatTruncation(token)));
     assertThatThrownBy(() -> store.isDirectory("s3://bucket/t")).hasMessageContaining("truncated");
-    assertThatThrownBy(() -> store.visitTree("s3://bucket/t", _ -> {}))
+    assertThatThrownBy(() -> store.tryVisitTree("s3://bucket/t", "", _ -> {}))
         .hasMessageContaining("truncated");
   }
 
@@ -234,6 +235,80 @@ class S3StoreTest {
           exchange.close();
         });
     assertThatThrownBy(() -> file.readRange(0, 10)).hasMessageContaining("has 10485760 bytes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"etag\"", "etag", "W/\"etag\""})
+  void refusesAnotherVersionFromAStoreThatIgnoresIfMatch(String listedTag) throws IOException {
+    DataFile file =
+        openFile(exchange -> {
+          exchange
+              .getResponseHeaders()
+              .set("ETag", requestCount.incrementAndGet() == 1 ? listedTag : "\"other\"");
+          exchange.sendResponseHeaders(206, 10);
+          exchange.getResponseBody().write(CONTENT, 0, 10);
+          exchange.close();
+        });
+    assertThat(file.readRange(0, 10)).isEqualTo(Arrays.copyOf(CONTENT, 10));
+    assertThatThrownBy(() -> file.readRange(10, 10)).hasMessageContaining("has changed");
+  }
+
+  @Test
+  void listsADirectoryWithoutStartAfter() throws IOException {
+    S3Store store =
+        startStore(exchange -> {
+          if (exchange.getRequestURI().getQuery().contains("start-after")) {
+            sendError(exchange, 400, "<Code>NotImplemented</Code>");
+          } else {
+            sendPage(exchange, formatObject("t/03") + formatObject("t/01") + formatObject("t/02"));
+          }
+        });
+    assertThat(store.listDirectory("s3://bucket/t", "02"))
+        .extracting(S3Store.Entry::name)
+        .containsExactly("02", "03");
+  }
+
+  @Test
+  void findsNamedObjectsWithoutPermissionToList() throws IOException {
+    S3Store store =
+        startStore(exchange -> {
+          if (exchange.getRequestURI().getPath().endsWith(".csv")) {
+            exchange.getResponseHeaders().set("Content-Length", "10");
+            exchange.getResponseHeaders().set("ETag", "\"etag\"");
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+          } else {
+            sendError(exchange, 403, "<Code>AccessDenied</Code>");
+          }
+        });
+    assertThat(listPaths(store, "s3://bucket/t/a.csv", "s3://bucket/t/b.csv"))
+        .containsExactly("s3://bucket/t/a.csv", "s3://bucket/t/b.csv");
+    assertThatThrownBy(() -> listPaths(store, "s3://bucket/t"))
+        .hasMessageContainingAll("Cannot list s3://bucket/t", "s3:ListBucket");
+  }
+
+  @Test
+  void listsOnlyTheNamePrefixThatAPolicyCovers() throws IOException {
+    S3Store store =
+        startStore(exchange -> {
+          if ((exchange.getRequestURI().getQuery() + "&").contains("prefix=t/a_&")) {
+            sendPage(exchange, formatObject("t/a_0.csv") + formatObject("t/a_1.txt"));
+          } else {
+            sendError(exchange, 403, "<Code>AccessDenied</Code>");
+          }
+        });
+    assertThat(listPaths(store, "s3://bucket/t/a_*.csv")).containsExactly("s3://bucket/t/a_0.csv");
+  }
+
+  private List<String> listPaths(S3Store store, String... patterns) {
+    Storage storage =
+        new Storage(DirectoryDataRoot.createConfined(directory), directory, store.endpoint());
+    return Objects.requireNonNull(TableDirectories.findSource(storage, List.of(patterns)))
+        .planTable(new TableOptions(null, false, null, null, store.endpoint(), null))
+        .files()
+        .stream()
+        .map(ShardFile::getPath)
+        .toList();
   }
 
   private static String formatTruncation(String token) {
