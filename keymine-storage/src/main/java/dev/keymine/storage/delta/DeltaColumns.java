@@ -6,6 +6,8 @@ import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import io.delta.kernel.Snapshot;
+import io.delta.kernel.internal.SnapshotImpl;
+import io.delta.kernel.internal.actions.Protocol;
 import io.delta.kernel.internal.util.ColumnMapping;
 import io.delta.kernel.types.BinaryType;
 import io.delta.kernel.types.BooleanType;
@@ -28,13 +30,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The columns of a Delta schema, with each struct replaced by its fields. */
 final class DeltaColumns {
+  private static final int MAPPING_READER_VERSION = 2;
+  private static final String MAPPING_FEATURE = "columnMapping";
+
   private final ColumnMapping.ColumnMappingMode mode;
+  private final boolean hasMappingFeature;
   private final List<TableColumn> columns = new ArrayList<>();
   private final List<List<String>> logicalPaths = new ArrayList<>();
 
   DeltaColumns(Snapshot snapshot) {
     mode = ColumnMapping.getColumnMappingMode(snapshot.getTableProperties());
+    hasMappingFeature = supportsMapping(((SnapshotImpl) snapshot).getProtocol());
     collectFields(snapshot.getSchema(), List.of(), List.of());
+  }
+
+  /** Some writers list the feature only for writers, and map the columns all the same. */
+  private static boolean supportsMapping(Protocol protocol) {
+    return protocol.getMinReaderVersion() == MAPPING_READER_VERSION
+        || protocol.getReaderFeatures().contains(MAPPING_FEATURE)
+        || protocol.getWriterFeatures().contains(MAPPING_FEATURE);
   }
 
   List<TableColumn> listColumns() {
@@ -61,13 +75,21 @@ final class DeltaColumns {
       }
       logicalPaths.add(logicalPath);
       String name = String.join(".", logicalPath);
-      int id =
-          mode == ColumnMapping.ColumnMappingMode.ID
-              ? Math.toIntExact(field.getMetadata().getLong(ColumnMapping.COLUMN_MAPPING_ID_KEY))
-              : -1;
+      Long id =
+          hasMappingFeature && mode == ColumnMapping.ColumnMappingMode.ID
+              ? field.getMetadata().getLong(ColumnMapping.COLUMN_MAPPING_ID_KEY)
+              : null;
       StoredField stored =
           new StoredField(
-              id, List.of(path), null, isChar(field), getIntegerWidth(field.getDataType()));
+              id == null ? -1 : Math.toIntExact(id),
+              // Without the feature, the protocol gives the mode no effect. A file of a writer that
+              // has applied it anyway must not be read as NULLs.
+              hasMappingFeature || path.equals(logicalPath)
+                  ? List.of(path)
+                  : List.of(logicalPath, path),
+              null,
+              isChar(field),
+              getIntegerWidth(field.getDataType()));
       DataType type =
           field.getMetadata().contains(LogActions.VOID_KEY)
               ? DataType.of(Kind.NULL)

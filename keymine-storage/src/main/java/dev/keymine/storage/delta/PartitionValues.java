@@ -6,6 +6,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -31,10 +32,12 @@ final class PartitionValues {
 
   /** Returns null for NULL, which the protocol also writes as the empty string, for every type. */
   @Nullable String findText(Map<String, String> recordedValues, TableColumn column) {
-    String physicalName = Objects.requireNonNull(column.field()).paths().getFirst().getFirst();
+    List<List<String>> paths = Objects.requireNonNull(column.field()).paths();
     for (Map.Entry<String, String> entry : recordedValues.entrySet()) {
       String text = entry.getValue();
-      if (entry.getKey().equalsIgnoreCase(physicalName) && text != null && !text.isEmpty()) {
+      if (paths.stream().anyMatch(path -> path.getFirst().equalsIgnoreCase(entry.getKey()))
+          && text != null
+          && !text.isEmpty()) {
         return switch (column.type().kind()) {
           case BINARY -> HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8));
           case TIMESTAMP_UTC -> resolveTimestamp(column.name(), text);
