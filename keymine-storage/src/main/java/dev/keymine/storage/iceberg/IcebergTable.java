@@ -57,7 +57,7 @@ public final class IcebergTable implements TableSource {
         scan = scan.useSnapshot(options.version());
       }
       if (scan.snapshot() != null) {
-        new ManifestValidation(paths, fileIo, scan.snapshot()).checkManifests();
+        new ManifestValidation(paths, fileIo, metadata, scan.snapshot()).checkManifests();
       }
       IcebergColumns columns = new IcebergColumns(metadata);
       ScanTranslator translator = new ScanTranslator(paths, columns, options);

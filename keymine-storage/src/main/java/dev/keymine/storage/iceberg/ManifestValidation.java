@@ -19,7 +19,7 @@ import org.apache.avro.io.DecoderFactory;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fileIo receives the manifests whose {@link FixedValues} must be converted
  */
-record ManifestValidation(TablePaths paths, IcebergFileIo fileIo, Snapshot snapshot) {
+record ManifestValidation(
+    TablePaths paths, IcebergFileIo fileIo, TableMetadata metadata, Snapshot snapshot) {
   private static final int MAX_CONCURRENT_READS = 8;
   private static final int DELETED_STATUS = 2;
 
@@ -42,8 +43,9 @@ record ManifestValidation(TablePaths paths, IcebergFileIo fileIo, Snapshot snaps
     }
     List<ManifestFile> manifests = snapshot.allManifests(fileIo);
     Futures.runForEach(manifests, MAX_CONCURRENT_READS, this::checkManifest);
-    checkTotal(manifests, ManifestContent.DATA, SnapshotSummary.TOTAL_DATA_FILES_PROP);
-    checkTotal(manifests, ManifestContent.DELETES, SnapshotSummary.TOTAL_DELETE_FILES_PROP);
+    for (ManifestContent content : ManifestContent.values()) {
+      new SummaryTotal(paths, fileIo, metadata, content).checkSnapshot(snapshot);
+    }
   }
 
   /** A tool that rewrites the paths of a copied table changes the length, but not the entries. */
@@ -68,35 +70,14 @@ record ManifestValidation(TablePaths paths, IcebergFileIo fileIo, Snapshot snaps
     return !Objects.equals(entry.get("status"), DELETED_STATUS);
   }
 
-  /** A list that is cut between two blocks is valid Avro. */
-  private void checkTotal(List<ManifestFile> manifests, ManifestContent content, String property) {
-    String total = snapshot.summary() == null ? null : snapshot.summary().get(property);
-    if (total == null || !manifests.stream().allMatch(ManifestValidation::hasCounts)) {
-      return;
-    }
-    long fileCount =
-        manifests.stream()
-            .filter(manifest -> manifest.content() == content)
-            .mapToLong(ManifestValidation::countLiveFiles)
-            .sum();
-    if (fileCount < Long.parseLong(total)) {
-      throw InputErrors.createInvalidInput(
-          paths.resolveLocation(
-              Objects.requireNonNullElse(
-                  snapshot.manifestListLocation(), paths.recordedDirectory() + "/metadata")),
-          "the manifest list is truncated: the snapshot records %s=%s, but its manifests have %d"
-              .formatted(property, total, fileCount));
-    }
-  }
-
   /** The counts are optional in format version 1. */
-  private static boolean hasCounts(ManifestFile manifest) {
+  static boolean hasCounts(ManifestFile manifest) {
     return manifest.addedFilesCount() != null
         && manifest.existingFilesCount() != null
         && manifest.deletedFilesCount() != null;
   }
 
-  private static long countLiveFiles(ManifestFile manifest) {
+  static long countLiveFiles(ManifestFile manifest) {
     return (long) manifest.addedFilesCount() + manifest.existingFilesCount();
   }
 

@@ -17,6 +17,7 @@ import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TableSource;
 import dev.keymine.testsupport.ExpectedFailure;
+import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,10 +33,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
 import org.apache.commons.io.FileUtils;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -43,6 +49,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
@@ -276,6 +283,78 @@ class IcebergTableTest {
     table.updateSchema().renameColumn("v", "w").commit();
     appendRows("'b' w, 2 id");
     assertThat(readLines(resolveTable())).containsExactlyInAnyOrder("1,a", "2,b");
+  }
+
+  @Test
+  void readsATableWhoseSummaryCountsADeletedDuplicate() throws Exception {
+    deleteFileThatWasAddedTwice();
+    assertThat(table.currentSnapshot().summary()).containsEntry("total-data-files", "2");
+    assertThat(readLines(resolveTable())).containsExactly("2,b");
+    appendRows("3 id, 'c' v");
+    appendRows("4 id, 'd' v");
+    assertThat(readLines(resolveTable())).containsExactlyInAnyOrder("2,b", "3,c", "4,d");
+    expireSnapshots(2);
+    assertThat(readLines(resolveTable())).hasSize(3);
+  }
+
+  @Test
+  void readsTheOnlySnapshotWithAnOverstatedTotalFromACorrectedCopy() throws Exception {
+    deleteFileThatWasAddedTwice();
+    expireSnapshots(1);
+    assertThatThrownBy(() -> readLines(resolveTable()))
+        .hasMessageContaining("a copy of the metadata file with total-data-files=1");
+    Files.writeString(
+        directory.resolve("copy.metadata.json"),
+        Files.readString(directory.resolve(resolveTable()))
+            .replace("\"total-data-files\":\"2\"", "\"total-data-files\":\"1\""));
+    assertThat(readLines("copy.metadata.json")).containsExactly("2,b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,100", "true,100", "false,2", "true,2", "false,1"})
+  void refusesAManifestListThatLacksItsLastManifest(boolean hasOverstatedTotal, int retainedCount)
+      throws Exception {
+    if (hasOverstatedTotal) {
+      deleteFileThatWasAddedTwice();
+    }
+    appendRows("3 id, 'c' v");
+    appendRows("4 id, 'd' v");
+    expireSnapshots(retainedCount);
+    Path list = Path.of(table.currentSnapshot().manifestListLocation());
+    try (DataFileStream<GenericRecord> reader =
+            new DataFileStream<>(
+                new ByteArrayInputStream(Files.readAllBytes(list)), new GenericDatumReader<>());
+        DataFileWriter<GenericRecord> writer =
+            new DataFileWriter<GenericRecord>(new GenericDatumWriter<>())
+                .create(reader.getSchema(), list.toFile())) {
+      for (GenericRecord record = reader.next(); reader.hasNext(); record = reader.next()) {
+        writer.append(record);
+      }
+    }
+    assertThatThrownBy(() -> readLines(resolveTable()))
+        .hasMessageContainingAll(list.getFileName().toString(), "truncated");
+  }
+
+  /** Leaves only the row {@code 2,b}. */
+  private void deleteFileThatWasAddedTwice() throws Exception {
+    DataFile file;
+    try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
+      file = tasks.iterator().next().file();
+    }
+    table.newAppend().appendFile(file).commit();
+    // Iceberg's library counts the two entries once only if they are in one manifest.
+    table.rewriteManifests().clusterBy(_ -> 0).commit();
+    appendRows("2 id, 'b' v");
+    table.newDelete().deleteFile(file.location()).commit();
+  }
+
+  private void expireSnapshots(int retainedCount) {
+    table
+        .expireSnapshots()
+        .expireOlderThan(Long.MAX_VALUE)
+        .retainLast(retainedCount)
+        .deleteWith(_ -> {})
+        .commit();
   }
 
   private void createNameMapping() {
