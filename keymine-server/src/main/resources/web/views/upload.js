@@ -97,7 +97,7 @@ function createCsvFields() {
       createField('First row', createSelect('header', [['', 'detect'], ['true', 'column names'], ['false', 'data']])),
       createInput('encoding', {placeholder: 'UTF-8'}),
       createChoice('quote', ['auto', 'double', 'none']),
-      createChoice('escape', ['none', 'backslash']),
+      createChoice('escape', ['none', 'backslash', 'mysql']),
       createInput('null_value', {placeholder: 'an empty field'}),
       createInput('skip_lines', {type: 'number', min: 0, placeholder: 'detect'}),
       createInput('skip_footer', {type: 'number', min: 0, placeholder: '0'}),

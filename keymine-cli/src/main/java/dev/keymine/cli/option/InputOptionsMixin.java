@@ -46,9 +46,9 @@ public final class InputOptionsMixin extends OptionGroup {
   private final OptionValue<Escape> escape =
       declareOption(
           "--escape",
-          "none|backslash",
+          "none|backslash|mysql",
           Escape.class,
-          "The CSV escape character: backslash for Spark, and with --quote none for PostgreSQL's and MySQL's text formats. Default: none.");
+          "The CSV escape character: backslash for Spark, and with --quote none for PostgreSQL's text format; mysql with --quote none for MySQL's, in which a carriage return is text. Default: none.");
   private final OptionValue<Integer> skipFooterLineCount =
       declareOption(
           "--skip-footer",

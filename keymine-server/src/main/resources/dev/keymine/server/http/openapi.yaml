@@ -703,7 +703,7 @@ components:
         skip_lines: {type: [integer, "null"], format: int64, minimum: 0}
         null_value: {type: [string, "null"]}
         quote: {enum: [auto, double, none, null], default: auto}
-        escape: {enum: [none, backslash, null], default: none}
+        escape: {enum: [none, backslash, mysql, null], default: none}
         skip_footer: {type: [integer, "null"], format: int64, minimum: 0, default: 0}
         encoding: {type: [string, "null"], description: "A character set, such as windows-1252"}
         layout_rows:
@@ -782,7 +782,7 @@ components:
             skip_lines: {type: integer, format: int64}
             null_value: {type: string}
             quote: {enum: [auto, double, none]}
-            escape: {enum: [none, backslash]}
+            escape: {enum: [none, backslash, mysql]}
             skip_footer: {type: integer, format: int64}
             encoding: {type: [string, "null"]}
             layout_rows: {enum: [auto, skip, keep]}

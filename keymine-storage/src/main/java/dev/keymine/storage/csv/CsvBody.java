@@ -27,13 +27,7 @@ final class CsvBody implements AutoCloseable {
 
   CsvBody(DataFile file, CsvDialect dialect, int readAheadBytes) {
     this.file = file;
-    input =
-        new TextInput(
-            file,
-            dialect.encoding(),
-            dialect.carriageReturnIsText(),
-            dialect.skipFooterLineCount(),
-            readAheadBytes);
+    input = new TextInput(file, dialect, readAheadBytes);
     chunker = new CsvChunker(input, CsvSyntax.of(dialect));
     try {
       readHeader(dialect);

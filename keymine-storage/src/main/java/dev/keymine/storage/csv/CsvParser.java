@@ -141,7 +141,7 @@ final class CsvParser implements RowBatch {
         break;
       }
       int fieldStart = offsets[index] & ~DECODED;
-      if (syntax.needsDecoding(data, fieldStart, offset)) {
+      if (syntax.needsDecoding(data, fieldStart, offset) && !isEscapedNullToken(fieldStart)) {
         long field = decodeField(fieldStart, end);
         offset = (int) field;
         decodedLengths[index] = (int) (field >>> 32);
@@ -196,6 +196,15 @@ final class CsvParser implements RowBatch {
       validation.checkMultilineField(start);
     }
     return field;
+  }
+
+  /** As in PostgreSQL, a field is compared with the NULL token before its escapes are decoded. */
+  private boolean isEscapedNullToken(int fieldStart) {
+    int tokenEnd = fieldStart + nullToken.length;
+    return !syntax.quoted()
+        && tokenEnd < data.length
+        && Arrays.equals(data, fieldStart, tokenEnd, nullToken, 0, nullToken.length)
+        && syntax.isFieldEnd(data[tokenEnd]);
   }
 
   private void checkNullMarker(int fieldStart) {

@@ -81,7 +81,7 @@ public final class CsvRanges {
             && header.indexOf('\0') < 0
             && !header.startsWith("\377\376")
             && !header.startsWith("\376\377")
-            && Compression.findFormat(header) == null;
+            && Compression.findFormat(readText(file, 0)) == null;
     try {
       return plain
           && !CsvShardReader.readColumnNames(new CsvRange(file, header.length(), 0, 0), dialect)

@@ -27,6 +27,9 @@ public final class CsvSchemaInference {
   /** Returns null if the file has only blank lines. */
   public static @Nullable TableSchema inferSchema(DataFile file, InputOptions options) {
     int skipLineCount = Math.max(0, options.skipLineCount());
+    if (options.escape() == CsvDialect.Escape.MYSQL && options.quote() != CsvDialect.Quote.NONE) {
+      throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "--escape mysql needs --quote none");
+    }
     OtherFormats.checkFormat(file, options);
     boolean carriageReturnIsText = LineEnds.isCarriageReturnText(file, options);
     CsvSample sample =
@@ -87,7 +90,7 @@ public final class CsvSchemaInference {
       boolean carriageReturnIsText,
       InputOptions options) {
     String delimiter = String.valueOf((char) delimiterByte);
-    boolean escaped = options.escape() == CsvDialect.Escape.BACKSLASH;
+    boolean escaped = options.escape() != CsvDialect.Escape.NONE;
     if (escaped && delimiterByte == CsvBytes.BACKSLASH) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT, "--delimiter cannot be a backslash with --escape backslash");
@@ -98,9 +101,16 @@ public final class CsvSchemaInference {
           "--delimiter cannot be r with --quote none --escape backslash");
     }
     // Where every backslash is an escape, the text \N is written \\N.
-    String defaultNullValue = escaped && options.quote() == CsvDialect.Quote.NONE ? "\\N" : "";
-    String nullValue = Objects.requireNonNullElse(options.nullValue(), defaultNullValue);
+    boolean isEscapedText = escaped && options.quote() == CsvDialect.Quote.NONE;
+    String nullValue = Objects.requireNonNullElse(options.nullValue(), isEscapedText ? "\\N" : "");
     checkNullValue(nullValue, delimiter);
+    if (isEscapedText && nullValue.replace("\\\\", "").endsWith("\\")) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--null-value must be written as in the file, where its last backslash would escape the delimiter: '"
+              + nullValue
+              + "'");
+    }
     return new CsvDialect(
         delimiter,
         header,
@@ -159,7 +169,7 @@ public final class CsvSchemaInference {
       if (field.indexOf('\0') >= 0) {
         throw InputErrors.createInvalidInput(
             file,
-            "line %d has a NUL byte; expected Parquet, or CSV, plain or compressed with gzip, zstd, bzip2, xz or zip (UTF-16 needs a byte order mark or --encoding)"
+            "line %d has a NUL byte; expected Parquet, or CSV, plain or compressed with gzip, zlib, zstd, bzip2, xz or zip (UTF-16 needs a byte order mark or --encoding)"
                 .formatted(row.lineIndex() + 1));
       }
     }

@@ -13,7 +13,7 @@ import dev.keymine.storage.spi.CsvDialect.Quote;
  */
 record CsvSyntax(byte delimiter, boolean quoted, boolean escaped) {
   static CsvSyntax of(byte delimiter, Quote quote, Escape escape) {
-    return new CsvSyntax(delimiter, quote != Quote.NONE, escape == Escape.BACKSLASH);
+    return new CsvSyntax(delimiter, quote != Quote.NONE, escape != Escape.NONE);
   }
 
   static CsvSyntax of(CsvDialect dialect) {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Decides what an unescaped carriage return is in the text format of PostgreSQL and MySQL. MySQL
  * writes it as text, and PostgreSQL on Windows in line ends. It is a line end only if every row of
  * a file ends with it, so such a file is read to its end; any other only to its first
- * counterexample. Below a header that ends in CRLF, rows of both kinds are refused.
+ * counterexample. In any other file, {@code CarriageReturnEscaper} refuses one that could end a
+ * row.
  */
 public final class LineEnds {
   private static final int BUFFER_BYTES = 16 << 10;
@@ -35,7 +36,8 @@ public final class LineEnds {
 
   /** Returns {@link CsvDialect#carriageReturnIsText} for a file alone. */
   static boolean isCarriageReturnText(DataFile file, InputOptions options) {
-    return isEscapedText(options) && findStyle(file, options) != Style.CARRIAGE_RETURN;
+    return options.escape() == CsvDialect.Escape.MYSQL
+        || (isEscapedText(options) && findStyle(file, options) != Style.CARRIAGE_RETURN);
   }
 
   /** Returns null if {@code file} has the same rows under both readings. */
@@ -61,7 +63,7 @@ public final class LineEnds {
     if (first.carriageReturnIsText() != second.carriageReturnIsText()) {
       throw InputErrors.createInvalidInput(
           second.path(),
-          "every row of %s ends with a carriage return, but not every row of %s, so it may be a line end or text; convert the files to one line end, or concatenate them if it is text"
+          "every row of %s ends with a carriage return, but not every row of %s, so it may be a line end or text; convert the files to one line end, or pass --escape mysql if it is text"
               .formatted(
                   first.carriageReturnIsText() ? "this file" : first.path(),
                   first.carriageReturnIsText() ? first.path() : "this file"));
@@ -139,7 +141,7 @@ public final class LineEnds {
               if (hasCounterexample && crlfCount > 0) {
                 throw InputErrors.createInvalidInput(
                     file,
-                    "the header and some rows end in CRLF, but other rows have a single line feed or carriage return; convert the file to one line end, or only its header if the carriage returns are text");
+                    "the header and some rows end in CRLF, but other rows have a single line feed or carriage return; convert the file to one line end, or pass --escape mysql if the carriage returns are text");
               }
             }
           }

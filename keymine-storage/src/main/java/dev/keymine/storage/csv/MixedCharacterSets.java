@@ -6,7 +6,6 @@ import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import java.nio.charset.StandardCharsets;
-import java.util.regex.Pattern;
 
 /**
  * Refuses a file with lines in UTF-8 and lines in another character set, in which one text would be
@@ -15,18 +14,9 @@ import java.util.regex.Pattern;
 final class MixedCharacterSets {
   private static final int BUFFER_BYTES = 256 << 10;
 
-  /**
-   * The start of a UTF-8 character, as a database leaves it when it cuts a value at a byte limit.
-   */
-  private static final String CUT_CHARACTER =
-      "[\\xC2-\\xDF]|[\\xE0-\\xF4][\\x80-\\xBF]{1,2}|(?<=[\\x80-\\xBF])[\\xE0-\\xF4]";
-
   private MixedCharacterSets() {}
 
   static void checkFile(DataFile file, CsvDialect dialect) {
-    Pattern cutCharacter =
-        Pattern.compile(
-            "(" + CUT_CHARACTER + ")(?=\"|" + Pattern.quote(dialect.delimiter()) + "|\\z)");
     long utf8LineNumber = 0;
     long otherLineNumber = 0;
     try (CsvBody body = new CsvBody(file, dialect, 0)) {
@@ -42,13 +32,13 @@ final class MixedCharacterSets {
           }
           if (isUtf8(line)) {
             utf8LineNumber = lineNumber;
-          } else if (!isUtf8(cutCharacter.matcher(line).replaceAll(""))) {
+          } else {
             otherLineNumber = lineNumber;
           }
           if (utf8LineNumber > 0 && otherLineNumber > 0) {
             throw InputErrors.createInvalidInput(
                 file,
-                "line %d has UTF-8 text, but line %d has text that is not UTF-8; convert the file to one character set, or pass --encoding if it has only one (ISO-8859-1 compares any bytes)"
+                "line %d has UTF-8 text, but line %d has text that is not UTF-8; convert the file to one character set, or pass --encoding if it has only one (ISO-8859-1 compares any bytes, also of a value that was cut inside a character)"
                     .formatted(utf8LineNumber, otherLineNumber));
           }
         }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusesNullMarker whether an unquoted {@code \N} is an error, since no option says whether
  *     it is NULL
  * @param carriageReturnIsText whether only a line feed ends a row, as MySQL writes; only with
- *     {@code Quote.NONE} and {@code Escape.BACKSLASH}
+ *     {@code Quote.NONE} and an escape character
  * @param refusesAmbiguousRows whether final empty rows, a final row of totals, mixed character sets
  *     and a file that ends within its skipped lines are errors; false in the snapshots of release
  *     0.3.0
@@ -41,7 +41,9 @@ public record CsvDialect(
   /** The escape character. A doubled quote in a quoted field is one quote with either. */
   public enum Escape {
     NONE,
-    BACKSLASH
+    BACKSLASH,
+    /** As {@link #BACKSLASH} with {@link Quote#NONE}, and every carriage return is text. */
+    MYSQL
   }
 
   /** The treatment of repeated headers, rows of dashes, and rows of delimiters alone. */

@@ -18,7 +18,6 @@ import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -193,7 +192,7 @@ class CsvOptionsTest {
 
   @Test
   void readsUnescapedCarriageReturnsOfMysqlAsText() throws IOException {
-    InputOptions options = createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP);
+    InputOptions options = createOptions(Quote.NONE, Escape.MYSQL, 0, null, LayoutRows.KEEP);
     // No sample of the first rows tells this file from one with CRLF line ends.
     Path file =
         writeFile("a,b\n" + "1,Oulu\r\n".repeat(5000) + "2,Gate\r\\\nOulu\n\r,\\\\\r\n\\\r,\\N\n");
@@ -285,35 +284,70 @@ class CsvOptionsTest {
         .hasMessageContaining("convert the file to one line end");
   }
 
-  /** MySQL writes the same bytes for a table in which the first {@code x} is followed by CR. */
-  @Test
-  @ExpectedFailure(bug = "W58", message = "Expecting code to raise a throwable")
-  void refusesMixedLineEndsThatNeitherTheHeaderNorANullShows() throws IOException {
-    Path file = writeFile("a,b\n1,x\r\n2,x\n");
-    InputOptions options = createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP);
-    assertThatThrownBy(() -> readRows(file, options))
-        .hasMessageContaining("convert the file to one line end");
+  /** MySQL writes the same bytes for values with a carriage return. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,x\r\n2,x\n",
+        "1,x\n2,x\r\n",
+        "1,x\n2,x\r",
+        "1,x\n\r2,x\n",
+        "x\ny\rz\n",
+        "1,x\r2,y\r3,x\n",
+        "1,x\r2,y\n3,x\r4,y\n"
+      })
+  void refusesACarriageReturnThatCouldEndARow(String text) throws IOException {
+    Path file = writeFile(text);
+    assertThatThrownBy(() -> readRows(file, createTextOptions(Escape.BACKSLASH, null)))
+        .hasMessageContainingAll("convert the file to one line end", "--escape mysql");
+    assertThat(readRows(file, createTextOptions(Escape.MYSQL, null)))
+        .extracting(row -> String.join(",", row))
+        .containsExactly(text.split("\n"));
   }
 
-  /** MySQL writes the same bytes for one row of four values, of which two contain CR. */
   @Test
-  @ExpectedFailure(bug = "W76", message = "Expected size: 3 but was: 1")
-  void readsHeaderlessRowsThatEndInCarriageReturnsBeforeAFinalLineFeed() throws IOException {
-    InputOptions options =
-        new InputOptions(
-            ",",
-            false,
-            0,
-            null,
-            Quote.NONE,
-            Escape.BACKSLASH,
-            0,
-            null,
-            LayoutRows.KEEP,
-            TableOptions.DEFAULT);
-    assertThat(readRows(writeFile("1,x\r2,y\r3,x\n"), options))
-        .hasSize(3)
-        .containsExactly(List.of("1", "x"), List.of("2", "y"), List.of("3", "x"));
+  void refusesMixedLineEndsBelowAHeader() throws IOException {
+    Path file = writeFile("a,b\n1,x\r\n2,x\n");
+    InputOptions options = createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP);
+    assertThatThrownBy(() -> readRows(file, options)).hasMessageContaining("--escape mysql");
+  }
+
+  @Test
+  void readsACarriageReturnThatCannotEndARowAsText() throws IOException {
+    assertThat(readRows(writeFile("1,a\r\\\nb\n2,c\n"), createTextOptions(Escape.BACKSLASH, null)))
+        .containsExactly(List.of("1", "a\r\nb"), List.of("2", "c"));
+  }
+
+  /** Redshift's {@code ESCAPE} writes the first. */
+  @ParameterizedTest
+  @ValueSource(strings = {"\\\\N", "\\NULL", "n\\\\a\\\\", "\\e"})
+  void matchesTheNullValueBeforeEscapesAreDecoded(String token) throws IOException {
+    Path file = writeFile("%1$s,%1$sx\n\\\\%1$s,%1$s".formatted(token));
+    assertThat(readRows(file, createTextOptions(Escape.BACKSLASH, token)))
+        .extracting(row -> row.indexOf(null))
+        .containsExactly(0, 1);
+  }
+
+  @Test
+  void refusesANullValueThatWouldEscapeTheDelimiter() throws IOException {
+    Path file = writeFile("1,2\n");
+    assertThatThrownBy(() -> readRows(file, createTextOptions(Escape.BACKSLASH, "N\\")))
+        .hasMessageContaining("--null-value");
+  }
+
+  /** For a text format without a header. */
+  private static InputOptions createTextOptions(Escape escape, String nullValue) {
+    return new InputOptions(
+        ",",
+        false,
+        0,
+        nullValue,
+        Quote.NONE,
+        escape,
+        0,
+        null,
+        LayoutRows.KEEP,
+        TableOptions.DEFAULT);
   }
 
   @Test
@@ -321,7 +355,7 @@ class CsvOptionsTest {
     assertThat(
             readRows(
                 writeFile("a,b\n1,\\\\N\r\n2,N\r\n3,x\n"),
-                createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP)))
+                createOptions(Quote.NONE, Escape.MYSQL, 0, null, LayoutRows.KEEP)))
         .containsExactly(List.of("1", "\\N\r"), List.of("2", "N\r"), List.of("3", "x"));
   }
 
@@ -356,14 +390,14 @@ class CsvOptionsTest {
   void takesTheLineEndsFromTheFirstShardThatHasOneInARow(String firstText) throws IOException {
     Files.writeString(directory.resolve("first"), firstText);
     Path crlfFile = Files.writeString(directory.resolve("crlf"), "a,b\r\n1,\\N\r\n");
-    Path lfFile = Files.writeString(directory.resolve("lf"), "a,b\n1,x\r\n2,x\n");
+    Path lfFile = Files.writeString(directory.resolve("lf"), "a,b\n1,x\ry\n2,x\n");
     SchemaUnion seed = inferEscapedSchema(null, "first");
     SchemaUnion crlfUnion = seed.merge(inferEscapedSchema(seed, "crlf"), false);
     SchemaUnion lfUnion = seed.merge(inferEscapedSchema(seed, "lf"), false);
     assertThat(TestTables.readRows(crlfFile, crlfUnion.schema()))
         .containsExactly(Arrays.asList("1", null));
     assertThat(TestTables.readRows(lfFile, lfUnion.schema()))
-        .containsExactly(List.of("1", "x\r"), List.of("2", "x"));
+        .containsExactly(List.of("1", "x\ry"), List.of("2", "x"));
     assertThatThrownBy(() -> crlfUnion.merge(lfUnion, false))
         .hasMessageContaining("carriage return");
   }

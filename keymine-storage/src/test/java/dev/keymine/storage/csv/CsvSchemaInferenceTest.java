@@ -71,6 +71,10 @@ class CsvSchemaInferenceTest {
               Region,Sales,,Cost,/,2019,2020,2019,2020/north,5,6,7,8/south,1,2,3,4/ | --skip-lines 1
               Contact,,Opinion/Name,Firm,Response/Ann,Acme,Yes/Bo,Bolt,No/ | --skip-lines 1
               Start,Q1/Start date,Do you cycle?/{startDate},{QID1}/2027-01-05,Yes/2027-01-06,No/ | --skip-lines 2
+              code,site/String,LowCardinality(Nullable(String))/a,north/b,south/ | line 2 has units, types
+              "id","kind"/"UUID","Enum8('a' = 1, 'b' = 2)"/ | --skip-lines 2 --no-header
+              code/String/a/b/ | line 2 has units, types
+              code,site/text,VARCHAR(20)/a,north/ | line 2 has units, types
               depth,mass/m,kg/1,2/3,4/ | --skip-lines 1
               Source,Harbour,/Updated,today,/,,/port,code,tonnes/A,x,5/B,y,6/ | --skip-lines 3
               Source,Harbour,/Updated,today,/port,code,tonnes/A,x,5/B,y,6/ | --skip-lines 2
@@ -135,6 +139,13 @@ class CsvSchemaInferenceTest {
     TableSchema schema = TestTables.inferSchema(file);
     assertThat(TestTables.listNames(schema)).containsExactly(expectedNames.split(" "));
     assertThat(TestTables.readRows(file, schema)).hasSize(expectedRowCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kind/text/audio/", "source,target/text,String/varchar,UUID/"})
+  void readsTypeNamesThatAreValues(String text) throws IOException {
+    Path file = writeFile("table.csv", text);
+    assertThat(TestTables.readRows(file, TestTables.inferSchema(file))).hasSize(2);
   }
 
   @Test

@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
@@ -34,7 +36,7 @@ class TextInputTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"zstd", "bzip2", "xz"})
+  @ValueSource(strings = {"gz", "deflate", "zstd", "bzip2", "xz"})
   void readsConcatenatedStreamsAndRefusesEveryTruncation(String format) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     int firstStreamBytes = 0;
@@ -46,6 +48,31 @@ class TextInputTest {
       }
     }
     checkWholeAndTruncated(bytes.toByteArray(), firstStreamBytes + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 6, 9})
+  void readsZlibOfEveryLevel(int level) throws IOException {
+    for (int rowCount : new int[] {1, 100_000}) {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      try (Deflater deflater = new Deflater(level);
+          OutputStream output = new DeflaterOutputStream(bytes, deflater)) {
+        output.write("a,b\n".getBytes(StandardCharsets.UTF_8));
+        for (int i = 0; i < rowCount; i++) {
+          output.write((i + ",x\n").getBytes(StandardCharsets.UTF_8));
+        }
+      }
+      Path file = writeFile(bytes.toByteArray());
+      assertThat(TestTables.readRows(file, TestTables.inferSchema(file))).hasSize(rowCount);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x^2,y\n1,2\n", "x\001y\n1\0012\n", "x^2,größe\n1,2\n"})
+  void readsTextThatStartsLikeZlib(String text) throws IOException {
+    Path file = writeFile(text.getBytes(StandardCharsets.UTF_8));
+    assertThat(TestTables.readRows(file, TestTables.inferSchema(file)))
+        .containsExactly(List.of("1", "2"));
   }
 
   @Test
@@ -113,7 +140,9 @@ class TextInputTest {
     for (int length = minLength; length < bytes.length; length++) {
       writeFile(Arrays.copyOf(bytes, length));
       assertThatThrownBy(() -> TestTables.readRows(file, schema), "length=%d", length)
-          .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT);
+          .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
+          .hasMessageContaining("truncated or corrupt")
+          .hasMessageNotContaining("Exception");
     }
   }
 

@@ -20,17 +20,23 @@ import org.tukaani.xz.XZInputStream;
 /** The compression formats of CSV files. Each reads all concatenated streams of a file. */
 public enum Compression {
   GZIP,
+  /** The default codec of Hadoop, whose files end in {@code .deflate}. */
+  ZLIB,
   ZSTD,
   BZIP2,
   XZ,
   ZIP;
 
-  static final int MAGIC_BYTES = 10;
+  /** Enough to tell zlib from text. */
+  static final int MAGIC_BYTES = 512;
 
   /** Returns the format of a file that starts with {@code start}, in ISO-8859-1, if any. */
   public static @Nullable Compression findFormat(String start) {
     if (start.startsWith("\037\213")) {
       return GZIP;
+    }
+    if (ZlibInputStream.isZlib(start.substring(0, Math.min(start.length(), MAGIC_BYTES)))) {
+      return ZLIB;
     }
     // pzstd starts with a skippable frame.
     if (start.startsWith("(\265/\375") || start.startsWith("P*M\030")) {
@@ -88,6 +94,7 @@ public enum Compression {
                 .setInputStream(input)
                 .setDecompressConcatenated(true)
                 .get();
+        case ZLIB -> new ZlibInputStream(input, BUFFER_BYTES);
         case ZSTD -> Zstandard.decompress(new LastByteAloneInputStream(input));
         case BZIP2 -> new BZip2CompressorInputStream(input, /* decompressConcatenated= */ true);
         case XZ -> new XZInputStream(input, XZ_MEMORY_LIMIT_KIB);

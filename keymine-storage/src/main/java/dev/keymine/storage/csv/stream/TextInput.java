@@ -3,8 +3,10 @@ package dev.keymine.storage.csv.stream;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -48,12 +50,36 @@ public final class TextInput implements AutoCloseable {
       boolean carriageReturnIsText,
       int footerLineCount,
       int readAheadBytes) {
+    this(file, encoding, carriageReturnIsText, footerLineCount, readAheadBytes, null);
+  }
+
+  /** Opens {@code file} for its rows, which refuses a carriage return that has two readings. */
+  public TextInput(DataFile file, CsvDialect dialect, int readAheadBytes) {
+    this(
+        file,
+        dialect.encoding(),
+        dialect.carriageReturnIsText(),
+        dialect.skipFooterLineCount(),
+        readAheadBytes,
+        dialect.escape() == CsvDialect.Escape.MYSQL ? null : dialect);
+  }
+
+  private TextInput(
+      DataFile file,
+      @Nullable String encoding,
+      boolean carriageReturnIsText,
+      int footerLineCount,
+      int readAheadBytes,
+      @Nullable CsvDialect checkedDialect) {
     this.file = file;
     charset = encoding == null ? null : parseEncoding(encoding);
     source = new ChecksumInputStream(file, readAheadBytes);
     text = source;
     try {
       openDecoders(carriageReturnIsText, footerLineCount);
+      if (carriageReturnIsText) {
+        text = new CarriageReturnEscaper(text, file, checkedDialect);
+      }
     } catch (IOException | KeymineException e) {
       close();
       throw e instanceof KeymineException known ? known : createDecodingError(e);
@@ -92,9 +118,6 @@ public final class TextInput implements AutoCloseable {
     }
     if (footerLineCount > 0) {
       text = new FooterInputStream(text, file, footerLineCount, carriageReturnIsText);
-    }
-    if (carriageReturnIsText) {
-      text = new CarriageReturnEscaper(text, file);
     }
   }
 
@@ -168,8 +191,12 @@ public final class TextInput implements AutoCloseable {
       cause = "the text is not valid %s; pass --encoding with its character set".formatted(charset);
     } else if (compression != null) {
       cause =
-          "truncated or corrupt %s data (%s)"
-              .formatted(compression.name().toLowerCase(Locale.ROOT), failure);
+          "the %s data is truncated or corrupt%s; copy or export the file again"
+              .formatted(
+                  compression.name().toLowerCase(Locale.ROOT),
+                  failure instanceof EOFException || failure.getMessage() == null
+                      ? " (the file ends early)"
+                      : " (" + failure.getMessage() + ")");
     } else {
       cause = String.valueOf(failure.getMessage());
     }
