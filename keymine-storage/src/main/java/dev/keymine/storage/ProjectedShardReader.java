@@ -1,9 +1,11 @@
 package dev.keymine.storage;
 
 import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.parquet.ColumnConstant;
 import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.TableColumn;
@@ -37,7 +39,7 @@ final class ProjectedShardReader implements ShardReader {
     List<TableColumn> fileColumns = new ArrayList<>();
     List<String> fileNames =
         columns.stream().anyMatch(column -> column.origin() == TableColumn.Origin.SOME_FILES)
-            ? ShardReaders.readColumnNames(file, schema)
+            ? readColumnNames(file, schema)
             : List.of();
     for (int i = 0; i < fileIndexes.length; i++) {
       TableColumn column = columns.get(i);
@@ -54,6 +56,22 @@ final class ProjectedShardReader implements ShardReader {
       }
     }
     fileReader = opener.apply(schema.withColumns(fileColumns));
+  }
+
+  /** Returns the names of the file's columns, as {@code schema} spells them. */
+  private static List<String> readColumnNames(DataFile file, TableSchema schema) {
+    List<String> names = ShardReaders.readColumnNames(file, schema);
+    try {
+      ColumnNames.checkSpellings(names, schema.columns());
+    } catch (IllegalArgumentException e) {
+      throw InputErrors.createInvalidInput(file, String.valueOf(e.getMessage()));
+    }
+    return ColumnNames.respellNames(
+        names,
+        schema.columns().stream()
+            .filter(column -> column.origin() != TableColumn.Origin.DIRECTORY)
+            .map(TableColumn::name)
+            .toList());
   }
 
   @Override

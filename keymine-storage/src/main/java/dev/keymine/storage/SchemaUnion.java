@@ -31,8 +31,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The schema that covers a set of files. Columns are matched by name, and keep the order of their
- * first appearance.
+ * The schema that covers a set of files. Columns are matched by {@linkplain
+ * ColumnNames#respellNames name}, and keep the order of their first appearance.
  *
  * @param firstPath the first file with content, which has decided the format and the CSV dialect
  * @param lineEnds null while no file has shown what a carriage return is
@@ -106,7 +106,12 @@ public record SchemaUnion(
       if (schema != null && schema.csvDialect() != null) {
         lineEnds = LineEnds.findEvidence(file, path, options, schema.csvDialect());
       } else if (schema != null && known != null) {
-        schema = InexactIntegers.markColumns(file, shard, schema, known.convertedNames);
+        schema =
+            InexactIntegers.markColumns(
+                file,
+                shard,
+                schema,
+                ColumnNames.respellNames(known.convertedNames, schema.listNames()));
       }
     }
     return schema == null
@@ -126,6 +131,24 @@ public record SchemaUnion(
 
   /** {@code unionByName} is {@code TableOptions.unionByName}. */
   public SchemaUnion merge(SchemaUnion other, boolean unionByName) {
+    return mergeRespelled(other.respellNames(schema.listNames()), unionByName);
+  }
+
+  private SchemaUnion respellNames(List<String> tableNames) {
+    List<String> names = ColumnNames.respellNames(schema.listNames(), tableNames);
+    return names.equals(schema.listNames())
+        ? this
+        : new SchemaUnion(
+            schema.withSpellings(names),
+            firstPath,
+            lineEnds,
+            ColumnNames.respellNames(convertedNames, names),
+            new GeneratedNames(
+                ColumnNames.respellNames(generatedNames.names(), names),
+                ColumnNames.respellNames(generatedNames.conflictingNames(), names)));
+  }
+
+  private SchemaUnion mergeRespelled(SchemaUnion other, boolean unionByName) {
     LineEnds.Evidence mergedLineEnds = LineEnds.mergeEvidence(lineEnds, other.lineEnds);
     GeneratedNames mergedNames =
         generatedNames.mergeNames(schema, other.generatedNames, other.schema);

@@ -3,6 +3,7 @@ package dev.keymine.engine.snapshot;
 import dev.keymine.api.result.ViolationFile;
 import dev.keymine.common.Compute;
 import dev.keymine.storage.Storage;
+import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.parquet.ParquetSchemas;
 import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.parquet.StoredForm;
@@ -122,11 +123,12 @@ final class RowLookup {
     }
     TableColumn stored = new TableColumn(name, DataType.TEXT, null);
     if (request.schema().format() == TableSchema.Format.PARQUET) {
-      stored =
-          ParquetSchemas.readSchema(storage.openFile(request.file())).columns().stream()
-              .filter(column -> column.name().equals(name))
-              .findFirst()
-              .orElse(stored);
+      TableSchema fileSchema = ParquetSchemas.readSchema(storage.openFile(request.file()));
+      List<String> names =
+          ColumnNames.respellNames(fileSchema.listNames(), request.schema().listNames());
+      if (names.contains(name)) {
+        stored = fileSchema.withSpellings(names).columns().get(names.indexOf(name));
+      }
     }
     return stored.markMissing(request.file().getPath(), /* unionByName= */ true);
   }

@@ -7,6 +7,7 @@ import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.SchemaUnion;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.ShardFile;
+import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -91,6 +92,22 @@ record SchemaInference(
     }
     return PartitionDirectories.appendColumns(
         union.schema(), definition.patterns(), paths, options.table());
+  }
+
+  /**
+   * Returns {@code schema}, unless some file lacks one of its columns. A stored snapshot serves
+   * later jobs, which would fail on that column and cannot add {@code --union-by-name}.
+   */
+  static TableSchema requireEveryColumn(TableSchema schema) {
+    for (TableColumn column : schema.columns()) {
+      if (column.needsUnionByName()) {
+        throw new KeymineException(
+            ErrorCode.INVALID_INPUT,
+            "The files differ in column '%s': %s"
+                .formatted(column.name(), column.unsupportedReason()));
+      }
+    }
+    return schema;
   }
 
   private static SchemaUnion mergeUnions(

@@ -154,7 +154,7 @@ public final class SharedTable {
 
   /** Scans the files. Blocks; an interrupt cancels. */
   public Snapshot createSnapshot(JobTag tag) {
-    return createSnapshot(tag, UnaryOperator.identity());
+    return createSnapshot(tag, SchemaInference::requireEveryColumn);
   }
 
   /** The same, with the schema that {@code projection} returns for that of the table. */

@@ -54,7 +54,7 @@ public final class SnapshotBuilder {
         TableCoverage.isTableStated(definition)
             ? null
             : new TableCoverage(declaredWorkerCount, definition.equalFiles()),
-        UnaryOperator.identity());
+        SchemaInference::requireEveryColumn);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.keymine.storage.parquet;
 import dev.hardwood.internal.reader.ParquetMetadataReader;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.schema.ColumnSchema;
+import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.InputErrors;
@@ -74,7 +75,7 @@ public final class ParquetSchemas {
       int[] descriptions = new int[columns.size()];
       for (int i = 0; i < descriptions.length; i++) {
         TableColumn column = columns.get(i);
-        int fieldIndex = names.indexOf(column.name());
+        int fieldIndex = ColumnNames.findIndex(names, column.name());
         StoredField stored = column.field();
         ParquetFooter.Field field =
             stored != null

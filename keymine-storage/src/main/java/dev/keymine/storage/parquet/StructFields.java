@@ -1,5 +1,6 @@
 package dev.keymine.storage.parquet;
 
+import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;
@@ -37,9 +38,11 @@ public final class StructFields {
     StoredField stored = column.field();
     if (stored == null) {
       int index =
-          TableColumn.makeNamesUnique(ParquetFooter.listNames(footer.fields()))
-              .indexOf(column.name());
-      return index < 0 ? List.of() : footer.fields().get(index).path();
+          ColumnNames.findIndex(
+              TableColumn.makeNamesUnique(ParquetFooter.listNames(footer.fields())), column.name());
+      return index < 0
+          ? List.of()
+          : TableSchema.respellPath(footer.fields().get(index).path(), column.name());
     }
     // The files of a Delta or Iceberg table may have other names, but have the same depth.
     ParquetFooter.Field field = footer.findField(stored);

@@ -21,6 +21,7 @@ public record TableColumn(
     @Nullable String unsupportedReason,
     Origin origin,
     @Nullable StoredField field) {
+  private static final String MISSING_PREFIX = "it is missing from ";
   private static final String UNSCANNED_REASON = "the snapshot has not scanned it";
 
   /** Where the values of a column are stored. */
@@ -83,8 +84,13 @@ public record TableColumn(
         type,
         unsupportedReason != null || unionByName
             ? unsupportedReason
-            : "it is missing from " + path + "; --union-by-name reads it as NULL there",
+            : MISSING_PREFIX + path + "; --union-by-name reads it as NULL there",
         origin == Origin.EVERY_FILE ? Origin.SOME_FILES : origin);
+  }
+
+  /** Returns whether the column is unsupported only because some file lacks it. */
+  public boolean needsUnionByName() {
+    return unsupportedReason != null && unsupportedReason.startsWith(MISSING_PREFIX);
   }
 
   /** Names an empty column {@code column_N}, from 1, and suffixes repeats with {@code _2}, etc. */

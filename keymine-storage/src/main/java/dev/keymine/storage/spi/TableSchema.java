@@ -62,6 +62,34 @@ public record TableSchema(
     return new TableSchema(newColumns, format, csvDialect, dottedPaths);
   }
 
+  /** Returns this schema with {@code names}, which differ from its own at most in case. */
+  public TableSchema withSpellings(List<String> names) {
+    List<TableColumn> renamed = new ArrayList<>();
+    List<List<List<String>>> paths = new ArrayList<>();
+    for (TableColumn column : columns) {
+      String name = names.get(renamed.size());
+      renamed.add(
+          new TableColumn(
+              name, column.type(), column.unsupportedReason(), column.origin(), column.field()));
+      paths.add(listPaths(column).stream().map(path -> respellPath(path, name)).toList());
+    }
+    return withColumns(renamed).withAlternativePaths(paths);
+  }
+
+  /** Returns {@code path} in the case of {@code name}, unless they differ in more than that. */
+  public static List<String> respellPath(List<String> path, String name) {
+    if (!String.join(".", path).equalsIgnoreCase(name)) {
+      return path;
+    }
+    List<String> respelled = new ArrayList<>();
+    int start = 0;
+    for (String segment : path) {
+      respelled.add(name.substring(start, start + segment.length()));
+      start += segment.length() + 1;
+    }
+    return respelled;
+  }
+
   /** Returns this schema with {@code paths}, which has the field path of each column. */
   public TableSchema withPaths(List<List<String>> paths) {
     return withAlternativePaths(paths.stream().map(List::of).toList());
