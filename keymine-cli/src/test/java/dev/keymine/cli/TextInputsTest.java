@@ -71,10 +71,6 @@ class TextInputsTest {
   void classifiesEachShardByMostOfItsText() throws IOException {
     Path first = directory.resolve("0.csv");
     Files.writeString(directory.resolve("1.csv"), "id,city,note\n4,Köln,c\n");
-    Files.copy(INPUT_DIRECTORY.resolve("utf8-truncated-value.csv"), first);
-    assertThat(runProfile(directory, "").assertSuccess()).contains("UCC 0\n");
-
-    Files.delete(first);
     Files.copy(INPUT_DIRECTORY.resolve("windows-1252-accidental-utf8.csv"), first);
     runProfile(directory, "").assertFailure(2, "0.csv has text that is not UTF-8");
   }

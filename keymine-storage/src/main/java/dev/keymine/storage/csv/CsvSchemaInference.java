@@ -50,6 +50,9 @@ public final class CsvSchemaInference {
     boolean header = !Boolean.FALSE.equals(options.header());
     if (header && options.skipLineCount() < 0) {
       int titleRowCount = TitleRows.countTitleRows(file, sample);
+      if (options.header() == null) {
+        TitleRows.checkNotData(file, sample, titleRowCount);
+      }
       sample = sample.dropRows(titleRowCount);
       skipLineCount = titleRowCount == 0 ? 0 : sample.rows().getFirst().lineIndex();
     }

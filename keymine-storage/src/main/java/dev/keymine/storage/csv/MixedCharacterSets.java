@@ -38,7 +38,7 @@ final class MixedCharacterSets {
           if (utf8LineNumber > 0 && otherLineNumber > 0) {
             throw InputErrors.createInvalidInput(
                 file,
-                "line %d has UTF-8 text, but line %d has text that is not UTF-8; convert the file to one character set, or pass --encoding if it has only one (ISO-8859-1 compares any bytes, also of a value that was cut inside a character)"
+                "line %d has UTF-8 text, but line %d has text that is not UTF-8; convert the file to one character set, or pass --encoding if it has only one (--encoding ISO-8859-1 compares any bytes, also of a value that was cut inside a character)"
                     .formatted(utf8LineNumber, otherLineNumber));
           }
         }

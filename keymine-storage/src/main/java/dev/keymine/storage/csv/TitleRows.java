@@ -107,6 +107,41 @@ final class TitleRows {
     return 0;
   }
 
+  /**
+   * Refuses title rows that could be the first rows of a file without a header: they have the
+   * table's field count, no empty row sets them off, and their values fit their columns.
+   */
+  static void checkNotData(DataFile file, CsvSample sample, int titleRowCount) {
+    if (titleRowCount == 0 || followsEmptyRow(sample, titleRowCount)) {
+      return;
+    }
+    Row header = sample.rows().get(titleRowCount);
+    List<Row> body = sample.dropRows(titleRowCount + 1).rows();
+    for (Row title : sample.rows().subList(0, titleRowCount)) {
+      if (title.fieldCount() != header.fieldCount() || !fitsColumn(title, body)) {
+        return;
+      }
+    }
+    throw InputErrors.createInvalidInput(
+        file,
+        "line %d could be a title or data; pass --skip-lines %d if line %d is the header, or --no-header if the file has none"
+            .formatted(
+                sample.rows().getFirst().lineIndex() + 1,
+                header.lineIndex(),
+                header.lineIndex() + 1));
+  }
+
+  private static boolean fitsColumn(Row title, List<Row> body) {
+    int index = title.findFirstValue();
+    if (index == title.fields().size() || title.fields().get(index).equals("sep=")) {
+      return false;
+    }
+    FieldKind kind = FieldKind.of(title.fields().get(index));
+    return body.stream()
+        .anyMatch(
+            row -> index < row.fields().size() && FieldKind.of(row.fields().get(index)) == kind);
+  }
+
   private static boolean followsEmptyRow(CsvSample sample, int rowIndex) {
     return sample.rows().get(rowIndex).afterBlankLine()
         || sample.rows().get(rowIndex - 1).countValues() == 0;

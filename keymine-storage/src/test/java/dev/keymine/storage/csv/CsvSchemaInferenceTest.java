@@ -75,6 +75,8 @@ class CsvSchemaInferenceTest {
               "id","kind"/"UUID","Enum8('a' = 1, 'b' = 2)"/ | --skip-lines 2 --no-header
               code/String/a/b/ | line 2 has units, types
               code,site/text,VARCHAR(20)/a,north/ | line 2 has units, types
+              Ann,,/Bo,unknown,pending/Cy,5,7/Di,6,8/ | line 1 could be a title or data
+              Ann,,/Bo,Oslo,Norway/Cy,Lima,Peru/ | --skip-lines 1 if line 2 is the header, or --no-header
               depth,mass/m,kg/1,2/3,4/ | --skip-lines 1
               Source,Harbour,/Updated,today,/,,/port,code,tonnes/A,x,5/B,y,6/ | --skip-lines 3
               Source,Harbour,/Updated,today,/port,code,tonnes/A,x,5/B,y,6/ | --skip-lines 2
@@ -124,7 +126,9 @@ class CsvSchemaInferenceTest {
           land,1960,1961,1962/A,,5400,5500/B,,1200,1300/ | land 1960 1961 1962 | 2
           meter,00:00,00:30/A,84,78/B,90,78/C,90,84/ | meter 00:00 00:30 | 3
           site,01.03.2027,02.03.2027/A,1.5,2/B,3,4/C,5,6/ | site 01.03.2027 02.03.2027 | 3
-          Title,,/name,city,land/x,y,z/ | name city land | 1
+          Title,,/,,/name,city,land/x,y,z/ | name city land | 1
+          Title,,/id,city,land/1,y,z/ | id city land | 1
+          sep=,/name,count/x,1/ | name count | 1
           ,/,/name,city/x,y/ | name city | 1
           ,value/a,1/b,2/ | column_1 value | 2
           ,,value/a,x,1/b,y,2/ | column_1 column_2 value | 2

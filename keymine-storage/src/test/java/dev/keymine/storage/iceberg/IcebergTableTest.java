@@ -17,7 +17,6 @@ import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TableSource;
 import dev.keymine.testsupport.ExpectedFailure;
-import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,65 +31,24 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
-import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
-import org.apache.avro.generic.GenericRecord;
 import org.apache.commons.io.FileUtils;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionData;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.io.CloseableIterable;
-import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.io.InputFile;
-import org.apache.iceberg.io.OutputFile;
-import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits to a table in a JDBC catalog, and reads it by each kind of path. */
-class IcebergTableTest {
-  private static final TableIdentifier IDENTIFIER = TableIdentifier.of("db", "t");
-  private static final Schema SCHEMA =
-      new Schema(
-          Types.NestedField.optional(1, "id", Types.LongType.get()),
-          Types.NestedField.optional(2, "v", Types.StringType.get()));
-
-  @TempDir Path directory;
-  private final JdbcCatalog catalog = new JdbcCatalog(_ -> new LocalFileIo(), null, true);
-  private Table table;
-
-  @BeforeEach
-  void createTable() throws Exception {
-    String uri = "jdbc:sqlite:" + directory.resolve("catalog.db");
-    configureCatalog("jdbc", uri, "");
-    catalog.initialize("lake", Map.of("uri", uri, "warehouse", directory.toString()));
-    table = catalog.createTable(IDENTIFIER, SCHEMA);
-    appendRows("1 id, 'a' v");
-  }
-
-  @AfterEach
-  void closeCatalog() {
-    catalog.close();
-  }
-
+class IcebergTableTest extends IcebergFixture {
   @Test
   void ignoresTheFileOfAFailedCommit() throws Exception {
     String committed = resolveTable();
@@ -285,78 +243,6 @@ class IcebergTableTest {
     assertThat(readLines(resolveTable())).containsExactlyInAnyOrder("1,a", "2,b");
   }
 
-  @Test
-  void readsATableWhoseSummaryCountsADeletedDuplicate() throws Exception {
-    deleteFileThatWasAddedTwice();
-    assertThat(table.currentSnapshot().summary()).containsEntry("total-data-files", "2");
-    assertThat(readLines(resolveTable())).containsExactly("2,b");
-    appendRows("3 id, 'c' v");
-    appendRows("4 id, 'd' v");
-    assertThat(readLines(resolveTable())).containsExactlyInAnyOrder("2,b", "3,c", "4,d");
-    expireSnapshots(2);
-    assertThat(readLines(resolveTable())).hasSize(3);
-  }
-
-  @Test
-  void readsTheOnlySnapshotWithAnOverstatedTotalFromACorrectedCopy() throws Exception {
-    deleteFileThatWasAddedTwice();
-    expireSnapshots(1);
-    assertThatThrownBy(() -> readLines(resolveTable()))
-        .hasMessageContaining("a copy of the metadata file with total-data-files=1");
-    Files.writeString(
-        directory.resolve("copy.metadata.json"),
-        Files.readString(directory.resolve(resolveTable()))
-            .replace("\"total-data-files\":\"2\"", "\"total-data-files\":\"1\""));
-    assertThat(readLines("copy.metadata.json")).containsExactly("2,b");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false,100", "true,100", "false,2", "true,2", "false,1"})
-  void refusesAManifestListThatLacksItsLastManifest(boolean hasOverstatedTotal, int retainedCount)
-      throws Exception {
-    if (hasOverstatedTotal) {
-      deleteFileThatWasAddedTwice();
-    }
-    appendRows("3 id, 'c' v");
-    appendRows("4 id, 'd' v");
-    expireSnapshots(retainedCount);
-    Path list = Path.of(table.currentSnapshot().manifestListLocation());
-    try (DataFileStream<GenericRecord> reader =
-            new DataFileStream<>(
-                new ByteArrayInputStream(Files.readAllBytes(list)), new GenericDatumReader<>());
-        DataFileWriter<GenericRecord> writer =
-            new DataFileWriter<GenericRecord>(new GenericDatumWriter<>())
-                .create(reader.getSchema(), list.toFile())) {
-      for (GenericRecord record = reader.next(); reader.hasNext(); record = reader.next()) {
-        writer.append(record);
-      }
-    }
-    assertThatThrownBy(() -> readLines(resolveTable()))
-        .hasMessageContainingAll(list.getFileName().toString(), "truncated");
-  }
-
-  /** Leaves only the row {@code 2,b}. */
-  private void deleteFileThatWasAddedTwice() throws Exception {
-    DataFile file;
-    try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
-      file = tasks.iterator().next().file();
-    }
-    table.newAppend().appendFile(file).commit();
-    // Iceberg's library counts the two entries once only if they are in one manifest.
-    table.rewriteManifests().clusterBy(_ -> 0).commit();
-    appendRows("2 id, 'b' v");
-    table.newDelete().deleteFile(file.location()).commit();
-  }
-
-  private void expireSnapshots(int retainedCount) {
-    table
-        .expireSnapshots()
-        .expireOlderThan(Long.MAX_VALUE)
-        .retainLast(retainedCount)
-        .deleteWith(_ -> {})
-        .commit();
-  }
-
   private void createNameMapping() {
     String mapping = NameMappingParser.toJson(MappingUtil.create(table.schema()));
     table.updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
@@ -545,60 +431,5 @@ class IcebergTableTest {
         .updateProperties()
         .set("write.metadata.path", directory.resolve(metadataDirectory).toString())
         .commit();
-  }
-
-  private void configureCatalog(String type, String uri, String otherLine) throws IOException {
-    Files.write(
-        directory.resolve("catalogs"), List.of("lake.type=" + type, "lake.uri=" + uri, otherLine));
-  }
-
-  private String resolveTable() {
-    return new IcebergCatalogs(directory.resolve("catalogs")).resolveTable("iceberg://lake/db/t");
-  }
-
-  /** The file has no field ids. */
-  private void appendRows(String selectList) throws Exception {
-    Path file =
-        Files.createDirectories(directory.resolve("db/t/data"))
-            .resolve(UUID.randomUUID() + ".parquet");
-    TestTables.writeParquet(file, "SELECT " + selectList, "");
-    table
-        .newAppend()
-        .appendFile(
-            DataFiles.builder(PartitionSpec.unpartitioned())
-                .withPath(file.toString())
-                .withFileSizeInBytes(Files.size(file))
-                .withRecordCount(1)
-                .build())
-        .commit();
-  }
-
-  private List<String> readLines(String path) {
-    return readLines(path, null);
-  }
-
-  private List<String> readLines(String path, Long snapshotId) {
-    Storage storage = new Storage(DirectoryDataRoot.createConfined(directory), directory, null);
-    return TestTables.readLines(
-        storage,
-        Objects.requireNonNull(TableDirectories.findSource(storage, List.of(path)))
-            .planTable(new TableOptions(null, false, snapshotId, null, null, null)));
-  }
-
-  private record LocalFileIo() implements FileIO {
-    @Override
-    public InputFile newInputFile(String path) {
-      return org.apache.iceberg.Files.localInput(path);
-    }
-
-    @Override
-    public OutputFile newOutputFile(String path) {
-      return org.apache.iceberg.Files.localOutput(path);
-    }
-
-    @Override
-    public void deleteFile(String path) {
-      FileUtils.deleteQuietly(new File(path));
-    }
   }
 }
