@@ -49,7 +49,7 @@ can shrink while a stage runs, and a record's position in its slice identifies i
 |---|---|---|---|
 | 15-24 | 73-98 | 31-45 | 22-30 |
 
-That is about 1.2 to 1.4 ns for a sent byte of the wider records, where today's packing and partitioning take 12 cycles. If the copy does not fit the memory, the same code packs runs of rows into a spill file, sorted by bucket,
+That is about 1.2 ns for a sent byte of the wider records, where today's packing and partitioning take 12 cycles. If the copy does not fit the memory, the same code packs runs of rows into a spill file, sorted by bucket,
 and a slice is a range of each run. That is one sequential write and read for a stage, instead of a scan for each wave.
 
 Options that were not chosen, by reasoning only:
