@@ -6,20 +6,25 @@ import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A failure with an {@link ErrorCode}. The code and the message survive transport between nodes.
+ * A failure with an {@link ErrorCode}. Its {@link Failure} and its message survive transport
+ * between nodes.
  */
-public final class KeymineException extends RuntimeException {
+public class KeymineException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  private final ErrorCode code;
+  private final Failure failure;
 
   public KeymineException(ErrorCode code, String message) {
     this(code, message, null);
   }
 
   public KeymineException(ErrorCode code, String message, @Nullable Throwable cause) {
+    this(Failure.ofCode(code), message, cause);
+  }
+
+  public KeymineException(Failure failure, String message, @Nullable Throwable cause) {
     super(message, cause);
-    this.code = code;
+    this.failure = failure;
   }
 
   /** Classifies any failure, unwrapping the wrappers that futures add. */
@@ -42,6 +47,22 @@ public final class KeymineException extends RuntimeException {
   }
 
   public ErrorCode getCode() {
-    return code;
+    return failure.code();
+  }
+
+  public Failure getFailure() {
+    return failure;
+  }
+
+  /**
+   * Names {@code peerId} as the origin of an {@code UNAVAILABLE} that names none yet, so that the
+   * caller of a handler does not take the handler's node for unresponsive. Returns any other
+   * failure unchanged.
+   */
+  public KeymineException attributeToPeer(String peerId) {
+    return getCode() == ErrorCode.UNAVAILABLE && failure.peerId() == null
+        ? new KeymineException(
+            new Failure(ErrorCode.UNAVAILABLE, peerId, null), String.valueOf(getMessage()), this)
+        : this;
   }
 }

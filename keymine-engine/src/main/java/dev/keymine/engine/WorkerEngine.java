@@ -3,7 +3,7 @@ package dev.keymine.engine;
 import dev.keymine.common.ComputePool;
 import dev.keymine.engine.cover.CompactSets;
 import dev.keymine.engine.encoding.protocol.DropSnapshot;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.engine.encoding.worker.EncodingOperators;
 import dev.keymine.engine.incremental.worker.BaselineOperators;
 import dev.keymine.engine.incremental.worker.BaselineStore;
@@ -125,7 +125,7 @@ public final class WorkerEngine implements AutoCloseable {
   }
 
   /** Returns this worker's copies of segments. */
-  public List<StoredParts> listSegments() {
+  public List<StoredSplits> listSegments() {
     return encodings.listSegments();
   }
 

@@ -1,6 +1,5 @@
 package dev.keymine.rpc;
 
-import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import java.util.ArrayList;
@@ -9,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The relay's side of relaying: forwards requests of other workers to their targets. Thread-safe.
@@ -42,10 +40,10 @@ public final class Relay {
   }
 
   /**
-   * Sends {@code requests[i]} to {@code targetIds[i]}, all at once. Returns the first target that
-   * did not answer, or null once all have.
+   * Sends {@code requests[i]} to {@code targetIds[i]}, all at once. A failure names the first
+   * target that did not answer.
    */
-  public @Nullable String forwardAll(
+  public Acknowledgement forwardAll(
       List<String> targetIds, List<? extends Request<Acknowledgement>> requests) {
     List<Future<Acknowledgement>> replies = new ArrayList<>();
     for (int i = 0; i < requests.size(); i++) {
@@ -55,12 +53,9 @@ public final class Relay {
       try {
         Futures.await(replies.get(i));
       } catch (KeymineException e) {
-        if (e.getCode() != ErrorCode.UNAVAILABLE) {
-          throw e;
-        }
-        return targetIds.get(i);
+        throw e.attributeToPeer(targetIds.get(i));
       }
     }
-    return null;
+    return Acknowledgement.INSTANCE;
   }
 }

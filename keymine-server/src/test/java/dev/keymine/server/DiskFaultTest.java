@@ -11,7 +11,7 @@ import dev.keymine.api.PartialReason;
 import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.ListParts;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.ListSplits;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.search.DiscoveryJob;
@@ -242,7 +242,7 @@ class DiskFaultTest {
   /** Makes one probe of worker-1 fail, and returns the failure of a request after its recovery. */
   private Throwable injectTransientFault(WorkerContext context) {
     // The handler fails with INTERNAL on this encodingId, as on an I/O error, and awaits a probe.
-    ThrowingCallable failingCall = () -> context.transport().call("worker-1", new ListParts(""));
+    ThrowingCallable failingCall = () -> context.transport().call("worker-1", new ListSplits(""));
     linkProbeFile(FAILING_FILE);
     assertThat(catchThrowable(failingCall)).isNotNull();
     linkProbeFile(directory.resolve("healthy.probe"));

@@ -324,8 +324,7 @@ class EngineLimitsTest {
                     stream.nullRowCount(),
                     stream.truncated()))
             .toList();
-    return new SendRows.Receipt(
-        receipt.attemptId(), streams, receipt.receiveNanos(), receipt.failedReducerId());
+    return new SendRows.Receipt(receipt.attemptId(), streams, receipt.receiveNanos());
   }
 
   /**

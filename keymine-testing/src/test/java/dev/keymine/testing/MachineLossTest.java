@@ -14,9 +14,9 @@ import dev.keymine.api.result.RuleReport;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.EncodingId;
-import dev.keymine.engine.encoding.PartIds;
 import dev.keymine.engine.encoding.SegmentLayout;
-import dev.keymine.engine.encoding.copy.PartInventory;
+import dev.keymine.engine.encoding.SplitIds;
+import dev.keymine.engine.encoding.copy.SplitInventory;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.encoding.store.StoredSegment;
 import dev.keymine.engine.incremental.protocol.RowRequests;
@@ -94,7 +94,7 @@ class MachineLossTest {
       IntStream.range(0, workerCount).forEach(index -> liveIds.add(getWorkerId(index)));
       delivery = cluster.network::deliverMessage;
       cluster.network.setInterceptor(message -> {
-        if (message.request() instanceof SegmentProtocol.ListParts(String encodingId)) {
+        if (message.request() instanceof SegmentProtocol.ListSplits(String encodingId)) {
           encodingIds.put(EncodingId.parse(encodingId).snapshotId(), encodingId);
         }
         if (message.request() instanceof SendRows) {
@@ -162,7 +162,7 @@ class MachineLossTest {
           () -> {
             String encodingId = encodingIds.get(snapshot.id());
             return encodingId != null
-                && new PartInventory(
+                && new SplitInventory(
                             new SegmentLayout(snapshot.shards()),
                             liveIds.stream()
                                 .collect(
@@ -174,7 +174,7 @@ class MachineLossTest {
                                                 .transport()
                                                 .call(
                                                     id,
-                                                    new SegmentProtocol.ListParts(encodingId)))))
+                                                    new SegmentProtocol.ListSplits(encodingId)))))
                         .countRedundantRows()
                     == rowCount;
           });
@@ -407,7 +407,7 @@ class MachineLossTest {
         message -> {
           if (message.request() instanceof RowRequests.SendChangedShards changed) {
             Arrays.stream(changed.request().shardIndexes())
-                .filter(PartIds::isSegment)
+                .filter(SplitIds::isSegment)
                 .forEach(_ -> segmentCount.incrementAndGet());
           }
           return scenario.cluster.network.deliverMessage(message);

@@ -57,7 +57,7 @@ class RewrittenFilesTest {
           BaselineRequests.ListFiles.class,
           BaselineRequests.ReadPages.class,
           BaselineRequests.WritePages.class,
-          SegmentProtocol.ListParts.class,
+          SegmentProtocol.ListSplits.class,
           RowRequests.SendChangedShards.class,
           PushBlock.class,
           RowRequests.MatchRows.class,
@@ -134,9 +134,9 @@ class RewrittenFilesTest {
       nights.table.compactFiles();
       FaultyNetwork network = nights.cluster.network;
       network.setInterceptor(message ->
-          message.request() instanceof SegmentProtocol.ListParts request
+          message.request() instanceof SegmentProtocol.ListSplits request
                   && request.encodingId().startsWith("night-0/")
-              ? new SegmentProtocol.StoredParts(request.encodingId(), List.of())
+              ? new SegmentProtocol.StoredSplits(request.encodingId(), List.of())
               : network.deliverMessage(message));
       JobStatistics statistics = nights.profileNight();
       assertThat(statistics.reuse()).isNull();

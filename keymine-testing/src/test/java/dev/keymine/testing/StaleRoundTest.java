@@ -184,7 +184,7 @@ class StaleRoundTest {
 
     @Override
     public SearchState computeResult(ClusterSession session, JobSpecification specification) {
-      session.table.awaitEncoding();
+      session.attempts.awaitSplits();
       ColumnSet empty = ColumnSet.empty(COLUMN_COUNT + 1);
       List<int[]> classes = new ArrayList<>(List.of(new int[0]));
       List<ColumnSet> closures = new ArrayList<>(List.of(empty));

@@ -2,9 +2,9 @@ package dev.keymine.engine.cover;
 
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FailureClassifier;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
-import dev.keymine.engine.driver.WorkerClient;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.MaximalSetFilter;
 import dev.keymine.lattice.NegativeCover;
@@ -144,9 +144,9 @@ public final class CoverCompactor {
 
   /** Returns the workers that are not slow, without the driver's unless it is the only one. */
   private List<String> listWorkerIds() {
-    String driverId = session.context.config().workerId();
+    String driverId = session.driverId;
     List<String> workerIds = new ArrayList<>(session.workers.listReducerIds());
-    workerIds.removeIf(id -> id.equals(driverId) || session.table.holders.speeds.getSpeed(id) < 1);
+    workerIds.removeIf(id -> id.equals(driverId) || session.placement.speeds.getSpeed(id) < 1);
     return workerIds.isEmpty() ? List.of(driverId) : workerIds;
   }
 
@@ -183,12 +183,11 @@ public final class CoverCompactor {
                 ? Duration.ofDays(1)
                 : MIN_TIMEOUT.plus(
                     TIMEOUT_PER_WORD.multipliedBy(wordCount * request.sets().countSets()));
-        if (Deadlines.runWithin(
-            timeout, () -> reply.set(session.client.getTransport().call(workerId, request)))) {
+        if (Deadlines.runWithin(timeout, () -> reply.set(session.client.call(workerId, request)))) {
           return Objects.requireNonNull(reply.get());
         }
       } catch (KeymineException e) {
-        if (!WorkerClient.isWorkerFault(e)) {
+        if (!FailureClassifier.isWorkerFault(e)) {
           throw e;
         }
       }

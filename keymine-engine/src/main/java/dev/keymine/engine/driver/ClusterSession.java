@@ -1,93 +1,73 @@
 package dev.keymine.engine.driver;
 
-import dev.keymine.api.JobOptions;
-import dev.keymine.common.Compute;
-import dev.keymine.engine.job.JobListener;
-import dev.keymine.engine.job.JobSpecification;
-import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.cluster.FileLocator;
+import dev.keymine.engine.cluster.SplitPlacement;
+import dev.keymine.engine.cluster.SplitSource;
+import dev.keymine.engine.cluster.WorkerClient;
+import dev.keymine.engine.cluster.WorkerRegistry;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.runtime.ReadUsage;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.storage.spi.Snapshot;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** What one driver uses to run one job: the job's description, and a service for each concern. */
-public final class ClusterSession {
+/**
+ * A job with all services of its driver. Only a class that shuffles rows, or creates one that does,
+ * takes it. Others take a {@link JobContext} and the services that they use.
+ */
+public final class ClusterSession extends JobContext {
   public final WorkerContext context;
-  public final JobTag tag;
-  public final Snapshot snapshot;
-  public final long rowCount;
-  public final JobOptions options;
-  public final SearchConfig config;
-  public final JobListener listener;
-
-  public final Compute compute;
-  public final JobLog log;
-  public final JobStatisticsCollector statistics;
-  public final WorkerSet workers;
+  public final WorkerRegistry workers;
   public final WorkerClient client;
   public final JobLeases leases;
   public final PhaseTracker phases;
   public final EncodedTable table;
+  public final SplitPlacement placement;
+
+  /** What the senders read: {@link #table}, or the files of a join. */
+  public final SplitSource source;
+
+  public final AttemptRunner attempts;
   public final StageRunner stages;
 
-  private final AtomicLong lastTaskId;
   private final boolean waitsForShards;
 
   /** {@code waitsForShards} is {@link JobKind#waitsForShards}. */
-  ClusterSession(
-      WorkerContext context,
-      JobSpecification specification,
-      SearchConfig config,
-      JobListener listener,
-      boolean waitsForShards) {
+  ClusterSession(WorkerContext context, JobContext job, boolean waitsForShards) {
+    super(job, job.snapshot);
     this.context = context;
-    tag = specification.tag();
-    snapshot = specification.snapshot();
-    rowCount = snapshot.countRows();
-    options = specification.options();
-    this.config = config;
-    this.listener = listener;
-
-    WorkerMonitor monitor = new WorkerMonitor(context.transport());
-    compute = context.getCompute(tag);
-    log = new JobLog(tag.jobId());
-    statistics = new JobStatisticsCollector(rowCount, listener);
-    workers = new WorkerSet(context.config(), tag, listener, monitor);
-    client = new WorkerClient(context, monitor);
-    leases = new JobLeases(tag, context.config().workerId(), monitor, client);
-    stages = new StageRunner(this);
-    phases = new PhaseTracker(this, monitor);
-    table = new EncodedTable(this, waitsForShards, null);
-    lastTaskId = new AtomicLong();
     this.waitsForShards = waitsForShards;
+    workers =
+        new WorkerRegistry(
+            new WorkerCapacity(driverId, engineConfig.threadCount(), engineConfig.memoryBytes()),
+            listener::listLiveWorkers,
+            workerId -> context.transport().call(workerId, new ReadUsage(tag)),
+            System::nanoTime);
+    client = new WorkerClient(context.transport(), workers, engineConfig.getCallConcurrency());
+    leases = new JobLeases(job, client);
+    phases = new PhaseTracker(job, workers, client);
+    placement = new SplitPlacement(snapshot);
+    table =
+        new EncodedTable(
+            job, client, new TableCopies(job, workers, client, context.transport(), placement));
+    source = table;
+    attempts = new AttemptRunner(job, workers, source, waitsForShards);
+    stages = new StageRunner(job, workers, client, placement, attempts);
   }
 
   /**
-   * Creates a session of the job of {@code parent} on the shard files of {@code files}, which it
-   * never encodes.
+   * Creates a session of the job of {@code parent} whose senders read {@code files}, and no codes.
    */
   public ClusterSession(ClusterSession parent, FileLocator files) {
+    super(parent, files.union);
     context = parent.context;
-    tag = parent.tag;
-    snapshot = files.getUnion();
-    rowCount = snapshot.countRows();
-    options = parent.options;
-    config = parent.config;
-    listener = parent.listener;
-    compute = parent.compute;
-    log = parent.log;
-    statistics = parent.statistics;
+    waitsForShards = parent.waitsForShards;
     workers = parent.workers;
     client = parent.client;
     leases = parent.leases;
     phases = parent.phases;
-    lastTaskId = parent.lastTaskId;
-    waitsForShards = parent.waitsForShards;
-    stages = new StageRunner(this);
-    table = new EncodedTable(this, waitsForShards, files);
-  }
-
-  /** Returns an id that is higher than all earlier ones of this driver. */
-  public long createTaskId() {
-    return lastTaskId.incrementAndGet();
+    table = parent.table;
+    placement = files.placement;
+    source = files;
+    attempts = new AttemptRunner(this, workers, source, waitsForShards);
+    stages = new StageRunner(this, workers, client, placement, attempts);
   }
 }

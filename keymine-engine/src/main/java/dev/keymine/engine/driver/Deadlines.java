@@ -15,11 +15,6 @@ public final class Deadlines {
 
   private Deadlines() {}
 
-  /** Lets a timeout or a cancellation stop a computation that does not block. */
-  public static void throwIfInterrupted() {
-    Futures.throwIfInterrupted();
-  }
-
   /**
    * Runs {@code work} on a virtual thread, interrupts it after {@code timeout}, and returns whether
    * it finished. In either case, and if the caller is interrupted, the work has stopped on return.
@@ -52,7 +47,7 @@ public final class Deadlines {
     }
     if (cancelled) {
       Thread.currentThread().interrupt();
-      throwIfInterrupted();
+      Futures.throwIfInterrupted();
     }
     Throwable thrown = failure.get();
     if (thrown == null

@@ -20,8 +20,14 @@ public final class JobDriver {
       JobListener listener,
       SearchConfig config,
       JobKind<R> kind) {
-    ClusterSession session =
-        new ClusterSession(context, specification, config, listener, kind.waitsForShards());
+    JobContext job =
+        new JobContext(
+            specification,
+            config,
+            listener,
+            context.config(),
+            context.getCompute(specification.tag()));
+    ClusterSession session = new ClusterSession(context, job, kind.waitsForShards());
     boolean hasResult = false;
     try {
       R result = kind.computeResult(session, specification);

@@ -6,7 +6,7 @@ import dev.keymine.engine.job.JobSpecification;
  * The algorithm of one kind of job, such as discovery or the check of one dependency. {@link
  * JobDriver} gives it a session, and releases the workers' state afterwards.
  *
- * <p>An implementation calls {@link EncodedTable#awaitEncoding}, and then does its shuffles inside
+ * <p>An implementation calls {@link AttemptRunner#awaitSplits}, and then does its shuffles inside
  * {@link EncodedTable#runOnOneEncoding}.
  *
  * @param <R> the job's result

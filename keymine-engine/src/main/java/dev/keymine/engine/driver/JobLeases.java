@@ -1,11 +1,11 @@
 package dev.keymine.engine.driver;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.cluster.PeriodicTask;
+import dev.keymine.engine.cluster.WorkerClient;
 import dev.keymine.engine.runtime.FinishJob;
 import dev.keymine.engine.runtime.RenewLease;
 import dev.keymine.rpc.Request;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
@@ -14,11 +14,8 @@ import java.util.function.LongFunction;
 
 /** Keeps and releases a job's state on the workers, which drop it when its lease expires. */
 public final class JobLeases {
-  private static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
-  private final JobTag tag;
-  private final String driverId;
-  private final WorkerMonitor monitor;
+  private final JobContext job;
   private final WorkerClient client;
 
   @GuardedBy("this")
@@ -37,7 +34,7 @@ public final class JobLeases {
 
     private final Request<?> release;
     private final Set<String> workerIds = ConcurrentHashMap.newKeySet();
-    private final Thread renewal = startRenewing(workerIds);
+    private final PeriodicTask renewal = startRenewing(workerIds);
 
     private WaveLease(long waveId, long[] openIds, Request<?> release) {
       this.waveId = waveId;
@@ -54,15 +51,13 @@ public final class JobLeases {
       synchronized (JobLeases.this) {
         openWaveIds.remove(waveId);
       }
-      renewal.interrupt();
+      renewal.close();
       workerIds.forEach(workerId -> client.notifyWorker(workerId, release));
     }
   }
 
-  JobLeases(JobTag tag, String driverId, WorkerMonitor monitor, WorkerClient client) {
-    this.tag = tag;
-    this.driverId = driverId;
-    this.monitor = monitor;
+  JobLeases(JobContext job, WorkerClient client) {
+    this.job = job;
     this.client = client;
   }
 
@@ -73,26 +68,19 @@ public final class JobLeases {
     return new WaveLease(lastWaveId, openIds, createRelease.apply(lastWaveId));
   }
 
-  /** Renews the job's lease on {@code workerIds} until the returned thread is interrupted. */
-  public Thread startRenewing(Collection<String> workerIds) {
-    return Thread.startVirtualThread(() -> {
-      try {
-        while (true) {
-          Thread.sleep(LEASE_RENEWAL_INTERVAL);
-          workerIds.forEach(workerId -> client.notifyWorker(workerId, new RenewLease(tag)));
-        }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-      }
-    });
+  /** Renews the job's lease on {@code workerIds} until the returned task is closed. */
+  public PeriodicTask startRenewing(Collection<String> workerIds) {
+    return new PeriodicTask(
+        RenewLease.INTERVAL,
+        () -> workerIds.forEach(id -> client.notifyWorker(id, new RenewLease(job.tag))));
   }
 
   /** Releases the job's state on every worker that the driver has contacted, and on its own. */
   void releaseAll(boolean removeCheckpoint) {
-    Set<String> workerIds = new HashSet<>(monitor.listContactedIds());
-    workerIds.add(driverId);
+    Set<String> workerIds = new HashSet<>(client.listContactedIds());
+    workerIds.add(job.driverId);
     for (String workerId : workerIds) {
-      client.notifyWorker(workerId, new FinishJob(tag, removeCheckpoint));
+      client.notifyWorker(workerId, new FinishJob(job.tag, removeCheckpoint));
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.keymine.engine.driver;
 
+import dev.keymine.engine.cluster.WorkerClient;
+import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.runtime.ReadUsage;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -7,27 +9,29 @@ import java.util.List;
 
 /** Divides a job's statistics into phases, with the CPU time and memory that the workers report. */
 public final class PhaseTracker {
-  private final ClusterSession session;
-  private final WorkerMonitor monitor;
+  private final JobContext job;
+  private final WorkerRegistry workers;
+  private final WorkerClient client;
 
-  PhaseTracker(ClusterSession session, WorkerMonitor monitor) {
-    this.session = session;
-    this.monitor = monitor;
+  PhaseTracker(JobContext job, WorkerRegistry workers, WorkerClient client) {
+    this.job = job;
+    this.workers = workers;
+    this.client = client;
   }
 
   /** Ends the current phase, if any, and starts the phase {@code name}, unless that is empty. */
   public void startPhase(String name) {
-    List<String> workerIds = new ArrayList<>(monitor.listRecentIds());
-    if (monitor.listContactedIds().isEmpty()) {
+    List<String> workerIds = new ArrayList<>(client.listRecentIds());
+    if (client.listContactedIds().isEmpty()) {
       workerIds.addAll(
-          session.snapshot.shards().stream()
+          job.snapshot.shards().stream()
               .map(shard -> shard.locations().getFirst().workerId())
               .distinct()
               .toList());
     }
-    workerIds.retainAll(new HashSet<>(session.workers.listReachableIds()));
-    session.statistics.startPhase(
-        name, session.client.queryAvailableWorkers(workerIds, new ReadUsage(session.tag)).values());
-    monitor.clearRecentIds();
+    workerIds.retainAll(new HashSet<>(workers.listReachableIds()));
+    job.statistics.startPhase(
+        name, client.queryAvailableWorkers(workerIds, new ReadUsage(job.tag)).values());
+    client.clearRecentIds();
   }
 }

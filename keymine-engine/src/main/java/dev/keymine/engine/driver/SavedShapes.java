@@ -2,6 +2,7 @@ package dev.keymine.engine.driver;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.WorkerClient;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
 import dev.keymine.engine.incremental.protocol.Page;
 import dev.keymine.lattice.ColumnShape;
@@ -60,7 +61,7 @@ record SavedShapes(WorkerClient client, String snapshotId) {
 
   private <R> @Nullable R tryCall(String workerId, Request<R> request) {
     try {
-      return client.getTransport().call(workerId, request);
+      return client.call(workerId, request);
     } catch (KeymineException e) {
       if (e.getCode() != ErrorCode.UNAVAILABLE) {
         throw e;

@@ -2,12 +2,15 @@ package dev.keymine.engine.driver;
 
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.encoding.PartIds;
+import dev.keymine.engine.cluster.SplitPlacement;
+import dev.keymine.engine.cluster.WorkerRegistry;
+import dev.keymine.engine.encoding.SplitIds;
 import dev.keymine.engine.encoding.copy.CopyPlanner;
-import dev.keymine.engine.encoding.copy.PartInventory;
+import dev.keymine.engine.encoding.copy.SplitInventory;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopiedEncoding;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopySegment;
 import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.Shard;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,26 +39,38 @@ final class SegmentCopier {
 
   private static final int MAX_BACKOFF_EXPONENT = 6;
 
-  private record Failure(int count, long retryRoundIndex) {}
+  private record RouteBackoff(int count, long retryRoundIndex) {}
 
-  private final ClusterSession session;
-  private final ShardHolders holders;
+  private final JobContext job;
+  private final WorkerRegistry workers;
+  private final Transport transport;
+  private final SplitPlacement placement;
+  private final TableCopies copies;
+
   private final Set<String> busySourceIds = ConcurrentHashMap.newKeySet();
-  private final Map<CopyPlanner.Route, Failure> failures = new ConcurrentHashMap<>();
+  private final Map<CopyPlanner.Route, RouteBackoff> backoffs = new ConcurrentHashMap<>();
   private final AtomicLong roundIndex = new AtomicLong();
   private long redundantRowCount;
   private Map<String, Long> slowRowCounts = Map.of();
 
-  SegmentCopier(ClusterSession session, ShardHolders holders) {
-    this.session = session;
-    this.holders = holders;
+  SegmentCopier(
+      JobContext job,
+      WorkerRegistry workers,
+      Transport transport,
+      SplitPlacement placement,
+      TableCopies copies) {
+    this.job = job;
+    this.workers = workers;
+    this.transport = transport;
+    this.placement = placement;
+    this.copies = copies;
   }
 
   /** Runs until the thread is interrupted, which also cancels the copies in progress. */
   void runRounds() throws InterruptedException {
     long intervalMillis =
         Math.clamp(
-            session.context.config().copyDelay().toMillis() / 4,
+            job.engineConfig.copyDelay().toMillis() / 4,
             MIN_ROUND_INTERVAL.toMillis(),
             MAX_ROUND_INTERVAL.toMillis());
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -64,7 +79,7 @@ final class SegmentCopier {
           try {
             runRound(executor);
           } catch (KeymineException e) {
-            session.log.logDetail(() -> "cannot list the copies: " + e.getMessage());
+            job.log.logDetail(() -> "cannot list the copies: " + e.getMessage());
           }
           roundIndex.incrementAndGet();
           Thread.sleep(intervalMillis);
@@ -78,78 +93,74 @@ final class SegmentCopier {
   private void runRound(ExecutorService executor) {
     // The inventory may lack what these sources finish while it is collected.
     Set<String> busyIds = Set.copyOf(busySourceIds);
-    ShardHolders.Confirmation basis = holders.getConfirmation();
+    TableCopies.Location basis = copies.getLocation();
     CopiedEncoding encoding = new CopiedEncoding(basis.encoding().id(), basis.encoding().columns());
-    session.workers.pingSilentWorkers();
-    PartInventory inventory = TableCopies.collectInventory(session, encoding.id());
-    holders.rebalanceSenders(basis, inventory);
+    workers.pingUnresponsiveWorkers();
+    SplitInventory inventory = copies.collectInventory(encoding.id());
+    placement.rebalanceSenders(basis.placementVersion(), inventory);
     reportRedundancy(inventory.countRedundantRows());
     reportSlowWorkers(inventory);
     new CopyPlanner(inventory)
         .planCopies(this::isUsable, createPreference()).stream()
             .collect(Collectors.groupingBy(copy -> copy.route().sourceId()))
-            .forEach((sourceId, copies) -> {
+            .forEach((sourceId, planned) -> {
               if (!busyIds.contains(sourceId)) {
                 busySourceIds.add(sourceId);
-                executor.execute(() -> copyFromSource(sourceId, encoding, copies));
+                executor.execute(() -> copyFromSource(sourceId, encoding, planned));
               }
             });
   }
 
   private void reportRedundancy(long rowCount) {
     if (rowCount != redundantRowCount) {
-      session.log.logMessage(
-          "has redundant copies of %d of %d rows".formatted(rowCount, session.rowCount));
-      session.statistics.addCount("redundant_rows", rowCount - redundantRowCount);
+      job.log.logMessage("has redundant copies of %d of %d rows".formatted(rowCount, job.rowCount));
+      job.statistics.addCount("redundant_rows", rowCount - redundantRowCount);
       redundantRowCount = rowCount;
     }
-    session.statistics.publishProgress();
+    job.statistics.publishProgress();
   }
 
-  private void reportSlowWorkers(PartInventory inventory) {
-    Map<String, int[]> partIdsByWorker = holders.getShardIndexesByWorker();
+  private void reportSlowWorkers(SplitInventory inventory) {
+    Map<String, int[]> splitIdsByWorker = placement.getSplitsByWorker();
     Map<String, Long> rowCounts =
         inventory.getWorkerIds().stream()
-            .filter(id -> holders.speeds.getSpeed(id) < 1)
+            .filter(id -> placement.speeds.getSpeed(id) < 1)
             .collect(
                 Collectors.toMap(
                     id -> id,
-                    id -> holders.countRows(partIdsByWorker.getOrDefault(id, new int[0]))));
+                    id -> placement.countRows(splitIdsByWorker.getOrDefault(id, new int[0]))));
     if (!rowCounts.equals(slowRowCounts)) {
-      session.log.logMessage("has slow senders with these row counts: " + rowCounts);
+      job.log.logMessage("has slow senders with these row counts: " + rowCounts);
       slowRowCounts = rowCounts;
     }
   }
 
   private boolean isUsable(CopyPlanner.Route route) {
-    Failure failure = failures.get(route);
-    return failure == null || failure.retryRoundIndex <= roundIndex.get();
+    RouteBackoff backoff = backoffs.get(route);
+    return backoff == null || backoff.retryRoundIndex <= roundIndex.get();
   }
 
   /** Prefers another machine, and then a target that is neither draining nor slow. */
   private Comparator<CopyPlanner.Route> createPreference() {
     Set<String> preferredIds =
-        WorkerCapacity.excludeDraining(session.workers.listReachableWorkers()).stream()
+        WorkerCapacity.excludeDraining(workers.listReachableWorkers()).stream()
             .map(WorkerCapacity::workerId)
-            .filter(id -> holders.speeds.getSpeed(id) >= 1)
+            .filter(id -> placement.speeds.getSpeed(id) >= 1)
             .collect(Collectors.toSet());
     return Comparator.comparing((CopyPlanner.Route route) ->
-            session
-                .listener
-                .getHost(route.sourceId())
-                .equals(session.listener.getHost(route.targetId())))
+            job.listener.getHost(route.sourceId()).equals(job.listener.getHost(route.targetId())))
         .thenComparing(route -> !preferredIds.contains(route.targetId()));
   }
 
   private void copyFromSource(
-      String sourceId, CopiedEncoding encoding, List<CopyPlanner.Copy> copies) {
+      String sourceId, CopiedEncoding encoding, List<CopyPlanner.Copy> planned) {
     // In the planned order, many sources would send to the same target at once.
-    List<CopyPlanner.Copy> shuffled = new ArrayList<>(copies);
+    List<CopyPlanner.Copy> shuffled = new ArrayList<>(planned);
     Collections.shuffle(shuffled);
     try {
       Futures.runForEach(shuffled, COPIES_PER_SOURCE, copy -> copySegment(encoding, copy));
     } catch (KeymineException e) {
-      session.log.logDetail(() -> "copies from " + sourceId + " ended with " + e.getCode());
+      job.log.logDetail(() -> "copies from " + sourceId + " ended with " + e.getCode());
     } finally {
       busySourceIds.remove(sourceId);
     }
@@ -160,27 +171,25 @@ final class SegmentCopier {
     if (!isUsable(route)) {
       return;
     }
-    Shard shard = session.snapshot.shards().get(PartIds.getShardIndex(copy.segmentId()));
+    Shard shard = job.snapshot.shards().get(SplitIds.getShardIndex(copy.segmentId()));
     try {
-      // The session's transport would blame the target for a source that does not answer.
-      session
-          .context
-          .transport()
-          .call(
-              route.targetId(),
-              new CopySegment(encoding, copy.segmentId(), shard.rowCount(), route.sourceId()));
-      session.statistics.addCount("copied_segments", 1);
+      // The driver's client would blame the target for a source that does not answer.
+      transport.call(
+          route.targetId(),
+          new CopySegment(encoding, copy.segmentId(), shard.rowCount(), route.sourceId()));
+      job.statistics.addCount("copied_segments", 1);
     } catch (KeymineException e) {
       if (Thread.currentThread().isInterrupted()) {
         throw e;
       }
-      int count = failures.getOrDefault(route, new Failure(0, 0)).count + 1;
-      failures.put(
+      int count = backoffs.getOrDefault(route, new RouteBackoff(0, 0)).count + 1;
+      backoffs.put(
           route,
-          new Failure(count, roundIndex.get() + (1L << Math.min(count, MAX_BACKOFF_EXPONENT))));
-      session.statistics.addCount("failed_segment_copies", 1);
+          new RouteBackoff(
+              count, roundIndex.get() + (1L << Math.min(count, MAX_BACKOFF_EXPONENT))));
+      job.statistics.addCount("failed_segment_copies", 1);
       if (count == 1) {
-        session.log.logMessage(
+        job.log.logMessage(
             "cannot copy from %s to %s: %s"
                 .formatted(route.sourceId(), route.targetId(), e.getMessage()));
       }

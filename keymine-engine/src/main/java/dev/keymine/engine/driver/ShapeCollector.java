@@ -2,7 +2,7 @@ package dev.keymine.engine.driver;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.cluster.ShardsUnreachableException;
 import dev.keymine.engine.snapshot.DescribeColumns;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.storage.spi.Shard;
@@ -27,7 +27,7 @@ public final class ShapeCollector {
         DescribeColumns.ofLargestShard(session.tag, snapshot.shards(), snapshot.schema())
             .orElseThrow();
     SavedShapes saved = new SavedShapes(session.client, snapshot.id());
-    return session.table.retryFileRead(() -> {
+    return session.attempts.retryFileRead(() -> {
       List<ColumnShape> shapes = readAnyCopy(session, request, saved);
       // Any worker may have the copies on which a job continues after the loss of the file.
       saved.saveShapes(session.workers.listReachableIds(), shapes);
@@ -43,7 +43,7 @@ public final class ShapeCollector {
           ? session.snapshot.source().isReadableBy(workerId)
           : shard.locations().stream().anyMatch(copy -> copy.workerId().equals(workerId))) {
         try {
-          return session.client.getTransport().call(workerId, request).shapes();
+          return session.client.call(workerId, request).shapes();
         } catch (KeymineException e) {
           if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
             throw e;

@@ -3,6 +3,9 @@ package dev.keymine.engine.driver;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.SplitPlacement;
+import dev.keymine.engine.cluster.WorkerClient;
+import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.encoding.copy.SenderSpeeds;
 import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.rpc.Request;
@@ -21,89 +24,123 @@ import java.util.stream.IntStream;
 
 /**
  * Runs one stage of a push, pull or broadcast exchange: similar tasks on many workers, of which
- * stragglers are raced against backups. It does not retry. Thread-safe.
+ * stragglers are raced against backups. A failure fails the stage, unless a method says otherwise.
+ * Thread-safe.
  */
 public final class StageRunner {
   public final SendQueue sendQueue = new SendQueue();
-  private final ClusterSession session;
+  private final JobContext job;
+  private final WorkerRegistry workers;
+  private final WorkerClient client;
+  private final SplitPlacement placement;
+  private final AttemptRunner attempts;
 
   /** A reducer's reply, and the time until it or its backup gave it. */
   public record TimedReply<R>(R reply, long elapsedNanos) {}
 
-  StageRunner(ClusterSession session) {
-    this.session = session;
+  StageRunner(
+      JobContext job,
+      WorkerRegistry workers,
+      WorkerClient client,
+      SplitPlacement placement,
+      AttemptRunner attempts) {
+    this.job = job;
+    this.workers = workers;
+    this.client = client;
+    this.placement = placement;
+    this.attempts = attempts;
   }
 
   /**
-   * Applies {@code call} to each of {@code partIdsByWorker}, and passes the receipts that count to
+   * Applies {@code call} to each of {@code splitIdsByWorker}, and passes the receipts that count to
    * {@code accept}, concurrently. Throws {@code STATE_LOST} unless they account for exactly the
    * snapshot's rows.
    */
   public <R extends ScanReceipt> void scanTable(
-      Map<String, int[]> partIdsByWorker,
+      Map<String, int[]> splitIdsByWorker,
       SendQueue.Ticket ticket,
       BiFunction<String, int[], R> call,
       Consumer<R> accept) {
     LongAdder rowCount = new LongAdder();
-    session.table.holders.speeds.recordStep(
+    placement.speeds.recordStep(
         runSenders(
-            partIdsByWorker,
+            splitIdsByWorker,
             ticket,
             call,
             accept.andThen(receipt -> rowCount.add(receipt.rowCount()))));
-    if (rowCount.sum() != session.rowCount) {
+    if (rowCount.sum() != job.rowCount) {
       throw new KeymineException(
           ErrorCode.STATE_LOST,
           "The receipts account for %d rows, but the snapshot has rowCount=%d"
-              .formatted(rowCount.sum(), session.rowCount));
+              .formatted(rowCount.sum(), job.rowCount));
     }
   }
 
   /**
-   * Sends the holders of all parts a request that need not read every row, and returns the replies
-   * in the order of the parts.
+   * Sends each sender a request about its splits, until the receipts of one attempt account for all
+   * rows.
    */
-  <R> List<R> queryTable(Function<int[], Request<R>> createRequest) {
-    Map<Integer, R> replies = new ConcurrentSkipListMap<>();
-    var _ =
-        runSenders(
-            session.table.holders.getShardIndexesByWorker(),
-            SendQueue.Ticket.UNQUEUED,
-            (workerId, partIds) ->
-                Map.entry(
-                    partIds[0],
-                    session.client.getTransport().call(workerId, createRequest.apply(partIds))),
-            reply -> replies.put(reply.getKey(), reply.getValue()));
-    return List.copyOf(replies.values());
+  public <R extends ScanReceipt> List<R> scanTable(Function<int[], Request<R>> createRequest) {
+    return attempts.retryAttempt(() ->
+        collectReceipts(
+            (workerId, splitIds) -> client.call(workerId, createRequest.apply(splitIds))));
   }
 
-  /** Passes results to {@code accept} that together cover each part once, and returns the times. */
+  /**
+   * Applies {@code call} to each sender's splits, once, and returns the receipts as {@link
+   * #scanTable} accepts them.
+   */
+  public <R extends ScanReceipt> List<R> collectReceipts(BiFunction<String, int[], R> call) {
+    Queue<R> receipts = new ConcurrentLinkedQueue<>();
+    scanTable(placement.getSplitsByWorker(), SendQueue.Ticket.UNQUEUED, call, receipts::add);
+    return List.copyOf(receipts);
+  }
+
+  /**
+   * Sends each sender a request that need not read every row, until all have answered. Returns the
+   * replies in the order of the splits.
+   */
+  public <R> List<R> queryTable(Function<int[], Request<R>> createRequest) {
+    return attempts.retryAttempt(() -> {
+      Map<Integer, R> replies = new ConcurrentSkipListMap<>();
+      var _ =
+          runSenders(
+              placement.getSplitsByWorker(),
+              SendQueue.Ticket.UNQUEUED,
+              (workerId, splitIds) ->
+                  Map.entry(splitIds[0], client.call(workerId, createRequest.apply(splitIds))),
+              reply -> replies.put(reply.getKey(), reply.getValue()));
+      return List.copyOf(replies.values());
+    });
+  }
+
+  /**
+   * Passes results to {@code accept} that together cover each split once, and returns the times.
+   */
   private <R> Queue<SenderSpeeds.Measurement> runSenders(
-      Map<String, int[]> partIdsByWorker,
+      Map<String, int[]> splitIdsByWorker,
       SendQueue.Ticket ticket,
       BiFunction<String, int[], R> call,
       Consumer<R> accept) {
-    StragglerRace race = new StragglerRace(session, partIdsByWorker.size());
+    StragglerRace race = new StragglerRace(job, splitIdsByWorker.size());
     Queue<SenderSpeeds.Measurement> measurements = new ConcurrentLinkedQueue<>();
     Futures.runForEach(
-        List.copyOf(partIdsByWorker.entrySet()),
-        session.context.config().getCallConcurrency(),
+        List.copyOf(splitIdsByWorker.entrySet()),
+        job.engineConfig.getCallConcurrency(),
         task -> {
           String senderId = task.getKey();
-          int[] partIds = task.getValue();
+          int[] splitIds = task.getValue();
           ticket.awaitAdmission(senderId);
           long startNanos = System.nanoTime();
           race.runTask(
                   /* workFactor= */ 1,
-                  () -> List.of(call.apply(senderId, partIds)),
-                  () -> callReplicas(senderId, partIds, call))
+                  () -> List.of(call.apply(senderId, splitIds)),
+                  () -> callReplicas(senderId, splitIds, call))
               .forEach(accept);
           ticket.finishTask(senderId);
           measurements.add(
               new SenderSpeeds.Measurement(
-                  senderId,
-                  session.table.holders.countRows(partIds),
-                  System.nanoTime() - startNanos));
+                  senderId, placement.countRows(splitIds), System.nanoTime() - startNanos));
         });
     return measurements;
   }
@@ -124,7 +161,7 @@ public final class StageRunner {
       IntFunction<R> call,
       IntToDoubleFunction getWorkFactor,
       BiFunction<Integer, String, R> callBackup) {
-    StragglerRace race = new StragglerRace(session, workerIds.size());
+    StragglerRace race = new StragglerRace(job, workerIds.size());
     Queue<String> idleIds = new ConcurrentLinkedQueue<>();
     BiFunction<String, R, R> markIdle =
         (workerId, reply) -> {
@@ -133,7 +170,7 @@ public final class StageRunner {
         };
     return Futures.mapConcurrently(
         IntStream.range(0, workerIds.size()).boxed().toList(),
-        session.context.config().getCallConcurrency(),
+        job.engineConfig.getCallConcurrency(),
         index -> {
           long startNanos = System.nanoTime();
           R reply =
@@ -154,30 +191,25 @@ public final class StageRunner {
    * connections.
    */
   public List<String> planRelays(int reducerCount) {
-    int peerCount = Math.max(session.table.holders.getShardIndexesByWorker().size(), reducerCount);
-    if (!session
-        .context
-        .config()
-        .routing()
-        .usesRelays(peerCount, session.workers.getMinMemoryBytes())) {
+    int peerCount = Math.max(placement.getSplitsByWorker().size(), reducerCount);
+    if (!job.engineConfig.routing().usesRelays(peerCount, workers.getMinMemoryBytes())) {
       return List.of();
     }
-    session.statistics.addCount("relayed_waves", 1);
-    return session.workers.listReducerIds().stream().sorted().toList();
+    job.statistics.addCount("relayed_waves", 1);
+    return workers.listReducerIds().stream().sorted().toList();
   }
 
-  /** Sends a straggler's parts from their replicas, which then also serve the later stages. */
+  /** Sends a straggler's splits from their replicas, which then also serve the later stages. */
   private <R> List<R> callReplicas(
-      String stragglerId, int[] partIds, BiFunction<String, int[], R> call) {
+      String stragglerId, int[] splitIds, BiFunction<String, int[], R> call) {
     Map<String, int[]> replicas =
-        session.table.holders.findReplicas(
-            stragglerId, partIds, session.workers.listReachableIds());
+        placement.findReplicas(stragglerId, splitIds, workers.listReachableIds());
     List<R> results =
         Futures.mapConcurrently(
             List.copyOf(replicas.entrySet()),
             replicas.size(),
             replica -> call.apply(replica.getKey(), replica.getValue()));
-    session.table.holders.moveShards(replicas);
+    placement.moveSplits(replicas);
     return results;
   }
 }

@@ -27,7 +27,7 @@ final class StragglerRace {
   /** The most unfinished tasks that are raced, because each backup can cost a scan of the table. */
   private static final int MAX_STRAGGLER_COUNT = 4;
 
-  private final ClusterSession session;
+  private final JobContext job;
   private final int taskCount;
   private final int quorum;
 
@@ -37,8 +37,8 @@ final class StragglerRace {
   @GuardedBy("this")
   private final List<Long> taskNanos = new ArrayList<>();
 
-  StragglerRace(ClusterSession session, int taskCount) {
-    this.session = session;
+  StragglerRace(JobContext job, int taskCount) {
+    this.job = job;
     this.taskCount = taskCount;
     quorum = taskCount - Math.clamp(taskCount / 8, 1, MAX_STRAGGLER_COUNT);
   }
@@ -63,7 +63,7 @@ final class StragglerRace {
           long dueNanos =
               startNanos
                   + (long) (MEDIAN_FACTOR * workFactor * medianNanos.join())
-                  + session.config.stragglerMargin().toNanos();
+                  + job.config.stragglerMargin().toNanos();
           executor.execute(() -> runBackup(dueNanos, backup, winner));
         }
         R result = Futures.await(winner);
@@ -78,13 +78,13 @@ final class StragglerRace {
   private <R> void runBackup(long dueNanos, Supplier<R> backup, CompletableFuture<R> winner) {
     try {
       Futures.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
-      session.statistics.addCount("backups_started", 1);
+      job.statistics.addCount("backups_started", 1);
       if (winner.complete(backup.get())) {
-        session.statistics.addCount("backups_won", 1);
+        job.statistics.addCount("backups_won", 1);
       }
     } catch (KeymineException e) {
       if (e.getCode() != ErrorCode.CANCELLED) {
-        session.log.logDetail(() -> "backup failed with " + e.getCode() + ": " + e.getMessage());
+        job.log.logDetail(() -> "backup failed with " + e.getCode() + ": " + e.getMessage());
       }
     }
   }

@@ -2,17 +2,22 @@ package dev.keymine.engine.driver;
 
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Signal;
+import dev.keymine.engine.cluster.ShardsUnreachableException;
+import dev.keymine.engine.cluster.SplitPlacement;
+import dev.keymine.engine.cluster.WorkerClient;
+import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.encoding.Encoding;
-import dev.keymine.engine.encoding.PartIds;
-import dev.keymine.engine.encoding.copy.PartInventory;
+import dev.keymine.engine.encoding.SplitIds;
+import dev.keymine.engine.encoding.copy.SplitInventory;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopiedEncoding;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.ListCopiedEncodings;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.ListParts;
-import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.ListSplits;
+import dev.keymine.rpc.Transport;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -27,24 +32,41 @@ final class TableCopies {
   /** A held job without copies of its own asks all workers for those of other jobs this often. */
   private static final Duration SEARCH_INTERVAL = Duration.ofSeconds(2);
 
-  private final ClusterSession session;
-  private final ShardHolders holders;
+  /** The encoding that the workers have confirmed last, and the placement that was made for it. */
+  record Location(Encoding encoding, long placementVersion) {}
+
+  private final JobContext job;
+  private final WorkerRegistry workers;
+  private final WorkerClient client;
+  private final Transport transport;
+  private final SplitPlacement placement;
+
   private final boolean enabled;
   private final Signal copiesFound = new Signal();
   private volatile @Nullable Thread copier;
+  private volatile @Nullable Location location;
   private volatile boolean expectsCopies;
   private long nextSearchNanos = System.nanoTime();
 
   /** The shards that the latest search found for the encoding that has the most. */
   private Set<String> coveredShardIds = Set.of();
 
-  TableCopies(ClusterSession session, ShardHolders holders) {
-    this.session = session;
-    this.holders = holders;
+  TableCopies(
+      JobContext job,
+      WorkerRegistry workers,
+      WorkerClient client,
+      Transport transport,
+      SplitPlacement placement) {
+    this.job = job;
+    this.workers = workers;
+    this.client = client;
+    this.transport = transport;
+    this.placement = placement;
+
     enabled =
-        session.context.config().persistCache()
-            && !session.options.readsRowValues()
-            && session.snapshot.shards().size() <= PartIds.MAX_SHARD_COUNT;
+        job.engineConfig.persistCache()
+            && !job.options.readsRowValues()
+            && job.snapshot.shards().size() <= SplitIds.MAX_SHARD_COUNT;
   }
 
   /**
@@ -55,12 +77,12 @@ final class TableCopies {
    */
   Encoding locateEncoding(@Nullable Encoding current, Supplier<Encoding> encodeShards) {
     boolean searchesFirst =
-        expectsCopies || (current == null && session.tag.epoch() > 1 && isSearchDue());
+        expectsCopies || (current == null && job.tag.epoch() > 1 && isSearchDue());
     Encoding found = searchesFirst ? findInCopies(current) : null;
     if (found == null) {
       try {
         found = encodeShards.get();
-        holders.assignShards(found);
+        location = new Location(found, placement.assignShards(found.shardWorkerIds()));
       } catch (ShardsUnreachableException e) {
         found = isSearchDue() ? findInCopies(current) : null;
         if (found == null) {
@@ -86,12 +108,15 @@ final class TableCopies {
     }
   }
 
-  static PartInventory collectInventory(ClusterSession session, String encodingId) {
-    return new PartInventory(
-        session.table.holders.layout,
-        session.client.queryAvailableWorkers(
-            session.workers.listReachableIds(), new ListParts(encodingId)),
-        session.listener::getHost);
+  Location getLocation() {
+    return Objects.requireNonNull(location);
+  }
+
+  SplitInventory collectInventory(String encodingId) {
+    return new SplitInventory(
+        placement.layout,
+        client.queryAllWorkers(new ListSplits(encodingId)),
+        job.listener::getHost);
   }
 
   private boolean isSearchDue() {
@@ -102,12 +127,7 @@ final class TableCopies {
     nextSearchNanos = System.nanoTime() + SEARCH_INTERVAL.toNanos();
     coveredShardIds = Set.of();
     List<CopiedEncoding> candidates =
-        session
-            .client
-            .queryAvailableWorkers(
-                session.workers.listReachableIds(), new ListCopiedEncodings(session.snapshot.id()))
-            .values()
-            .stream()
+        client.queryAllWorkers(new ListCopiedEncodings(job.snapshot.id())).values().stream()
             .flatMap(reply -> reply.encodings().stream())
             .distinct()
             .sorted(
@@ -115,20 +135,20 @@ final class TableCopies {
             .toList();
     for (CopiedEncoding candidate : candidates) {
       expectsCopies = true;
-      PartInventory inventory = collectInventory(session, candidate.id());
+      SplitInventory inventory = collectInventory(candidate.id());
       if (inventory.coversAllShards()) {
         Encoding found =
             current != null && current.id().equals(candidate.id())
                 ? current
                 : new Encoding(candidate.id(), candidate.columns(), List.of(), Map.of(), 0);
-        holders.assignParts(found, inventory);
+        location = new Location(found, placement.assignSplits(inventory));
         copiesFound.notifyWaiter();
         return found;
       }
       Set<String> shardIds =
-          IntStream.range(0, session.snapshot.shards().size())
+          IntStream.range(0, job.snapshot.shards().size())
               .filter(inventory::coversShard)
-              .mapToObj(index -> session.snapshot.shards().get(index).id())
+              .mapToObj(index -> job.snapshot.shards().get(index).id())
               .collect(Collectors.toSet());
       coveredShardIds = shardIds.size() > coveredShardIds.size() ? shardIds : coveredShardIds;
     }
@@ -137,9 +157,9 @@ final class TableCopies {
 
   private void copyAfterDelay() {
     try {
-      copiesFound.await(session.context.config().copyDelay());
+      copiesFound.await(job.engineConfig.copyDelay());
       expectsCopies = true;
-      new SegmentCopier(session, holders).runRounds();
+      new SegmentCopier(job, workers, transport, placement, this).runRounds();
     } catch (InterruptedException | KeymineException e) {
       // Only stopCopying ends the wait or the rounds.
       Thread.currentThread().interrupt();

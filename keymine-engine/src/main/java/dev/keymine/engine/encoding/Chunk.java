@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 
-/** A chunk of an encoded shard, or of a segment of one; see {@link PartIds}. */
-public record Chunk(int partId, EncodedShard shard, int chunkIndex) {
+/** A chunk of an encoded shard, or of a segment of one; see {@link SplitIds}. */
+public record Chunk(int splitId, EncodedShard shard, int chunkIndex) {
   public int shardIndex() {
-    return PartIds.getShardIndex(partId);
+    return SplitIds.getShardIndex(splitId);
   }
 
   public static List<Chunk> listChunks(int[] shardIndexes, IntFunction<EncodedShard> getShard) {

@@ -36,7 +36,7 @@ public final class SegmentLayout {
               + Math.clamp(
                   Math.round(shards.get(i).rowCount() / segmentRowCount),
                   1,
-                  PartIds.MAX_SEGMENT_COUNT);
+                  SplitIds.MAX_SEGMENT_COUNT);
     }
   }
 
@@ -52,12 +52,12 @@ public final class SegmentLayout {
     return firstPositions[shards.size()];
   }
 
-  /** Returns the positions that a part covers, or none for a segment of another layout. */
-  public int[] listPositions(int partId) {
-    int shardIndex = PartIds.getShardIndex(partId);
-    if (PartIds.isSegment(partId)) {
-      return PartIds.getSegmentCount(partId) == countSegments(shardIndex)
-          ? new int[] {firstPositions[shardIndex] + PartIds.getSegmentIndex(partId)}
+  /** Returns the positions that a split covers, or none for a segment of another layout. */
+  public int[] listPositions(int splitId) {
+    int shardIndex = SplitIds.getShardIndex(splitId);
+    if (SplitIds.isSegment(splitId)) {
+      return SplitIds.getSegmentCount(splitId) == countSegments(shardIndex)
+          ? new int[] {firstPositions[shardIndex] + SplitIds.getSegmentIndex(splitId)}
           : new int[0];
     }
     int[] positions = new int[countSegments(shardIndex)];
@@ -70,16 +70,16 @@ public final class SegmentLayout {
   public int getSegmentId(int position) {
     int index = Arrays.binarySearch(firstPositions, position);
     int shardIndex = index >= 0 ? index : -index - 2;
-    return PartIds.createSegmentId(
+    return SplitIds.createSegmentId(
         shardIndex, position - firstPositions[shardIndex], countSegments(shardIndex));
   }
 
-  public long getFirstRow(int partId) {
-    return PartIds.getFirstRow(partId, shards.get(PartIds.getShardIndex(partId)).rowCount());
+  public long getFirstRow(int splitId) {
+    return SplitIds.getFirstRow(splitId, shards.get(SplitIds.getShardIndex(splitId)).rowCount());
   }
 
-  public long countRows(int partId) {
-    return PartIds.countRows(partId, shards.get(PartIds.getShardIndex(partId)).rowCount());
+  public long countRows(int splitId) {
+    return SplitIds.countRows(splitId, shards.get(SplitIds.getShardIndex(splitId)).rowCount());
   }
 
   public long countRowsAt(int position) {

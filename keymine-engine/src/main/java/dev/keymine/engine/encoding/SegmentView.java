@@ -17,8 +17,8 @@ public final class SegmentView implements EncodedShard {
     this.shard = shard;
     long shardRowCount =
         IntStream.range(0, shard.getChunkCount()).mapToLong(shard::getRowCount).sum();
-    firstRow = PartIds.getFirstRow(segmentId, shardRowCount);
-    long endRow = firstRow + PartIds.countRows(segmentId, shardRowCount);
+    firstRow = SplitIds.getFirstRow(segmentId, shardRowCount);
+    long endRow = firstRow + SplitIds.countRows(segmentId, shardRowCount);
     long chunkFirstRow = 0;
     for (int i = 0; i < shard.getChunkCount(); i++) {
       int start = Math.clamp(firstRow - chunkFirstRow, 0, shard.getRowCount(i));

@@ -21,6 +21,14 @@ public record WorkerCapacity(String workerId, int threadCount, long memoryBytes,
     return remaining.isEmpty() ? workers : remaining;
   }
 
+  public static List<String> listIds(List<WorkerCapacity> workers) {
+    List<String> ids = new ArrayList<>();
+    for (WorkerCapacity worker : workers) {
+      ids.add(worker.workerId);
+    }
+    return ids;
+  }
+
   public WorkerCapacity withDraining(boolean newDraining) {
     return new WorkerCapacity(workerId, threadCount, memoryBytes, newDraining);
   }

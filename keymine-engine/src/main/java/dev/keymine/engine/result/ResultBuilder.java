@@ -3,8 +3,8 @@ package dev.keymine.engine.result;
 import dev.keymine.common.Backoff;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FailureClassifier;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.WorkerClient;
 import dev.keymine.engine.result.ResultRequests.CoverHeader;
 import dev.keymine.engine.result.ResultRequests.EnumerateRegion;
 import dev.keymine.engine.result.ResultRequests.LoadCover;
@@ -68,7 +68,7 @@ public final class ResultBuilder {
       ClusterSession session, NegativeCover cover, List<int[]> columnClasses, long maxItemCount) {
     this.session = session;
     this.maxItemCount = maxItemCount;
-    driverId = session.context.config().workerId();
+    driverId = session.driverId;
     boolean keysOnly = session.options.keysOnly();
     SetMatrix matrix = cover.getMatrix(session.compute);
     NegativeCover reported =
@@ -79,7 +79,7 @@ public final class ResultBuilder {
         new CoverHeader(
             session.createTaskId(), setCount, reported.getRhs(), columnClasses, keysOnly);
     localCover = new LoadedCover(session.context, header, reported, () -> {});
-    spool = new BlockSpool(session.context.config(), session.context.disk());
+    spool = new BlockSpool(session.engineConfig, session.context.disk());
     idleSourceIds.add(driverId);
     shared = session.workers.listReachableIds().size() > 1;
   }
@@ -120,11 +120,11 @@ public final class ResultBuilder {
 
   private static void reserveCover(
       ClusterSession session, NegativeCover cover, MemoryAccount memory) {
-    long poolBytes = session.context.config().memoryBytes();
+    long poolBytes = session.engineConfig.memoryBytes();
     long bytes =
         LoadedCover.estimateBytes(cover.countSets(), cover.getRhs().words().length, poolBytes);
     if (!LoadedCover.tryReserve(memory, bytes) && bytes > poolBytes * UNRESERVED_POOL_SHARE) {
-      session.table.retryWithoutShards(
+      session.attempts.retryWithoutShards(
           () -> memory.reserve(Math.min(bytes, (long) (poolBytes * MAX_COVER_POOL_SHARE))));
     }
   }
@@ -197,7 +197,7 @@ public final class ResultBuilder {
           serveRegions(workerId, queue);
         }
       } catch (KeymineException e) {
-        if (!WorkerClient.isWorkerFault(e)) {
+        if (!FailureClassifier.isWorkerFault(e)) {
           throw e;
         }
         session.log.logDetail(() -> "enumeration worker=%s failed: %s".formatted(workerId, e));
@@ -219,7 +219,7 @@ public final class ResultBuilder {
       // A preemption or an expired lease may have removed the driver's copy from the registry.
       localCover.register(session.tag);
       LoadCover request = new LoadCover(session.tag, header, sourceId);
-      sourceFailed = !session.client.getTransport().call(workerId, request).loaded();
+      sourceFailed = !session.client.call(workerId, request).loaded();
       return !sourceFailed && idleSourceIds.add(workerId);
     } finally {
       if (!sourceFailed || sourceId.equals(driverId)) {
@@ -259,6 +259,6 @@ public final class ResultBuilder {
         new EnumerateRegion(session.tag, header.coverId(), region, itemCount, shared);
     return workerId.equals(driverId)
         ? localCover.enumerateRegion(request)
-        : session.client.getTransport().call(workerId, request);
+        : session.client.call(workerId, request);
   }
 }

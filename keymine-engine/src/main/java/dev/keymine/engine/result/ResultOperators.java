@@ -3,7 +3,7 @@ package dev.keymine.engine.result;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.SequentialCompute;
-import dev.keymine.engine.driver.WorkerClient;
+import dev.keymine.engine.cluster.FailureClassifier;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.result.ResultRequests.CoverHeader;
 import dev.keymine.engine.result.ResultRequests.EnumerateRegion;
@@ -52,7 +52,7 @@ public final class ResultOperators {
     } catch (RuntimeException | Error e) {
       memory.close();
       // The driver would take UNAVAILABLE for a failure of this worker, and not of the source.
-      if (e instanceof KeymineException failure && WorkerClient.isWorkerFault(failure)) {
+      if (e instanceof KeymineException failure && FailureClassifier.isWorkerFault(failure)) {
         return new LoadCover.Reply(false);
       }
       throw e;

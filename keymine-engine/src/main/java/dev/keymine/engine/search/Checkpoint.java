@@ -1,8 +1,8 @@
 package dev.keymine.engine.search;
 
 import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.search.state.FinishedRegions;
 import dev.keymine.engine.search.state.SearchSpace;
@@ -107,7 +107,7 @@ public record Checkpoint(
     long[][] selected = SearchHistory.selectLevelOneSets(agreeSets);
     for (PackedSets part :
         PackedSets.concatenate(agreeSets.length, runs).splitBlocks(UNPACKED_SET_COUNT)) {
-      Deadlines.throwIfInterrupted();
+      Futures.throwIfInterrupted();
       List<SetList> lists = List.of(new SetList(selected), new SetList(part.unpackSets(compute)));
       selected = SearchHistory.selectLevelOneSets(SetList.concatenate(agreeSets.length, lists));
     }

@@ -3,8 +3,8 @@ package dev.keymine.engine.search;
 import dev.keymine.common.Futures;
 import dev.keymine.common.Hashes;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FailureClassifier;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.WorkerClient;
 import dev.keymine.rpc.Transport;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,7 +43,7 @@ final class Checkpointer {
 
   void saveIfDue(Supplier<Checkpoint> source) {
     List<String> others = new ArrayList<>(session.workers.listReducerIds());
-    String ownId = session.context.config().workerId();
+    String ownId = session.driverId;
     others.remove(ownId);
     if (System.nanoTime() - nextSaveNanos < 0 || others.isEmpty()) {
       return;
@@ -53,7 +53,7 @@ final class Checkpointer {
     others.sort(
         Comparator.comparing(
                 (String id) -> session.listener.getHost(id).equals(session.listener.getHost(ownId)))
-            .thenComparing(id -> session.table.holders.speeds.getSpeed(id) < 1)
+            .thenComparing(id -> session.placement.speeds.getSpeed(id) < 1)
             .thenComparingLong(id -> Hashes.mixBits((session.tag.jobId() + id).hashCode())));
     for (String workerId : others.subList(0, Math.min(COPY_COUNT, others.size()))) {
       if (checkpoint.runs().isEmpty()) {
@@ -85,7 +85,7 @@ final class Checkpointer {
   }
 
   private void sendCheckpoint(String workerId, Checkpoint checkpoint) {
-    Transport transport = session.client.getTransport();
+    Transport transport = session.client;
     Set<Long> storedIds =
         Set.copyOf(transport.call(workerId, new Checkpoint.ListRuns(session.tag)).runIds());
     for (int i = 0; i < checkpoint.runIds().size(); i++) {
@@ -105,13 +105,9 @@ final class Checkpointer {
           Futures.mapConcurrently(
               checkpoint.runIds(),
               LOAD_CONCURRENCY,
-              runId ->
-                  session
-                      .client
-                      .getTransport()
-                      .call(workerId, new Checkpoint.LoadRun(session.tag, runId))));
+              runId -> session.client.call(workerId, new Checkpoint.LoadRun(session.tag, runId))));
     } catch (KeymineException e) {
-      if (!WorkerClient.isWorkerFault(e)) {
+      if (!FailureClassifier.isWorkerFault(e)) {
         throw e;
       }
       return null;
@@ -127,12 +123,7 @@ final class Checkpointer {
       return null;
     }
     List<String> holderIds =
-        session
-            .client
-            .queryAvailableWorkers(
-                session.workers.listReachableIds(), new Checkpoint.Load(session.tag, true))
-            .entrySet()
-            .stream()
+        session.client.queryAllWorkers(new Checkpoint.Load(session.tag, true)).entrySet().stream()
             .filter(reply -> reply.getValue().progress() >= 0)
             .sorted(Comparator.comparingLong(reply -> -reply.getValue().progress()))
             .map(Map.Entry::getKey)

@@ -107,7 +107,7 @@ final class LatticeSearch implements AutoCloseable {
   /** Searches up to the target level, or throws {@link ResultTooLargeException}. */
   void run() {
     session.phases.startPhase("encode");
-    session.table.awaitEncoding();
+    session.attempts.awaitSplits();
     LegacyStructs.checkStructNames(session);
     if (session.rowCount > 1) {
       session.table.runOnOneEncoding(() -> {

@@ -1,9 +1,9 @@
 package dev.keymine.engine.snapshot;
 
 import dev.keymine.common.Futures;
+import dev.keymine.engine.cluster.WorkerLoads;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.run.ShardAdoption;
-import dev.keymine.engine.encoding.run.WorkerLoads;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.snapshot.ShardGrouping.ScannedFile;
 import dev.keymine.storage.spi.Shard;

@@ -4,12 +4,12 @@ import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FailureClassifier;
+import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +19,15 @@ final class WorkerCalls {
   private static final int MAX_CONCURRENT_WORKER_COUNT = 1024;
 
   private final Transport transport;
-  private final List<String> workerIds;
+  private final WorkerRegistry workers;
+  private final int workerCount;
   private final boolean toleratesLoss;
-  private final Map<String, KeymineException> lossesByWorker = new ConcurrentSkipListMap<>();
 
   /** {@code toleratesLoss} if the caller can tell whether the other workers have all shards. */
   WorkerCalls(Transport transport, List<String> workerIds, boolean toleratesLoss) {
     this.transport = transport;
-    this.workerIds = workerIds;
+    workers = WorkerRegistry.ofIds(workerIds);
+    workerCount = workerIds.size();
     this.toleratesLoss = toleratesLoss;
   }
 
@@ -38,21 +39,21 @@ final class WorkerCalls {
 
   /** Returns the workers that have answered every request so far. */
   List<String> listLiveIds() {
-    return workerIds.stream().filter(this::isLive).toList();
+    return List.copyOf(workers.listReachableIds());
   }
 
   boolean isLive(String workerId) {
-    return !lossesByWorker.containsKey(workerId);
+    return !workers.isUnresponsive(workerId);
   }
 
   int countLostWorkers() {
-    return lossesByWorker.size();
+    return workers.listFailures().size();
   }
 
   /** Throws {@code UNAVAILABLE} if a worker has not answered, which may explain missing files. */
   void checkNoLoss() {
-    if (!lossesByWorker.isEmpty()) {
-      throw lossesByWorker.values().iterator().next();
+    if (countLostWorkers() > 0) {
+      throw workers.listFailures().getFirst();
     }
   }
 
@@ -62,23 +63,21 @@ final class WorkerCalls {
     } catch (KeymineException e) {
       // A worker that shuts down cancels its requests.
       if (e.getCode() == ErrorCode.UNAVAILABLE
-          || (e.getCode() == ErrorCode.CANCELLED
-              && !Thread.currentThread().isInterrupted()
-              && workerIds.size() > 1)) {
+          || (FailureClassifier.isCancelledByWorker(e) && workerCount > 1)) {
         KeymineException loss =
             new KeymineException(
                 ErrorCode.UNAVAILABLE,
                 "Worker %s did not answer, so the snapshot could lack its shards; start it, or retire it with 'cluster remove-worker' (%s)"
                     .formatted(workerId, e.getMessage()),
                 e);
-        lossesByWorker.put(workerId, loss);
+        workers.reportFailure(workerId, loss);
         throw loss;
       }
       // No snapshot exists yet, so an unreadable file is bad input, not a shard to wait for.
       ErrorCode code =
           e.getCode() == ErrorCode.SHARD_UNAVAILABLE ? ErrorCode.INVALID_INPUT : e.getCode();
       throw new KeymineException(
-          code, (workerIds.size() == 1 ? "" : workerId + ": ") + e.getMessage(), e);
+          code, (workerCount == 1 ? "" : workerId + ": ") + e.getMessage(), e);
     }
   }
 

@@ -45,11 +45,11 @@ class SegmentViewTest {
     for (int seed = 0; seed < 500; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       IndexShard shard = new IndexShard(random.ints(random.nextInt(20), 0, 30).boxed().toList());
-      int segmentCount = random.nextInt(1, PartIds.MAX_SEGMENT_COUNT + 1);
-      int shardIndex = random.nextInt(PartIds.MAX_SHARD_COUNT);
+      int segmentCount = random.nextInt(1, SplitIds.MAX_SEGMENT_COUNT + 1);
+      int shardIndex = random.nextInt(SplitIds.MAX_SHARD_COUNT);
       int[] segmentIds =
           IntStream.range(0, segmentCount)
-              .map(index -> PartIds.createSegmentId(shardIndex, index, segmentCount))
+              .map(index -> SplitIds.createSegmentId(shardIndex, index, segmentCount))
               .toArray();
 
       List<Chunk> chunks = Chunk.listChunks(segmentIds, id -> new SegmentView(shard, id));

@@ -1,6 +1,7 @@
 package dev.keymine.rpc.codec;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Failure;
 import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.FlowTag;
 import dev.keymine.rpc.Request;
@@ -26,6 +27,8 @@ public final class RequestCodec {
           return new RequestCodec(type);
         }
       };
+
+  private static final ValueCodec FAILURE_CODEC = new CodecBuilder().buildCodec(Failure.class);
 
   private final Class<?> type;
   private final ValueCodec requestCodec;
@@ -102,6 +105,10 @@ public final class RequestCodec {
     writer.writeBoolean(false);
     writer.writeString(failure.getCode().name());
     writer.writeString(String.valueOf(failure.getMessage()));
+    // A node of another build reads only the code and the message of a refusal.
+    if (!failure.getFailure().equals(Failure.ofCode(failure.getCode()))) {
+      FAILURE_CODEC.writeValue(writer, failure.getFailure());
+    }
     return writer.buildMessage();
   }
 
@@ -110,7 +117,12 @@ public final class RequestCodec {
     try {
       MessageReader reader = new MessageReader(message);
       if (!reader.readBoolean()) {
-        throw new KeymineException(ErrorCode.valueOf(reader.readString()), reader.readString());
+        Failure failure = Failure.ofCode(ErrorCode.valueOf(reader.readString()));
+        String text = reader.readString();
+        throw new KeymineException(
+            reader.getBody().hasRemaining() ? (Failure) FAILURE_CODEC.readValue(reader) : failure,
+            text,
+            null);
       }
       Object reply = replyCodec.readNullable(reader);
       reader.checkExhausted();

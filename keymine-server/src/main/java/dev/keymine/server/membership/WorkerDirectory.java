@@ -6,7 +6,7 @@ import dev.keymine.api.JobState;
 import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.common.Signal;
 import dev.keymine.engine.encoding.EncodingId;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.MembershipDelta;
@@ -284,11 +284,11 @@ public final class WorkerDirectory {
   }
 
   /** Returns, for each encoding of a snapshot, its segments on each live worker that has some. */
-  public synchronized List<Map<String, StoredParts>> listSegments(String snapshotId) {
-    Map<String, Map<String, StoredParts>> partsByEncoding = new HashMap<>();
+  public synchronized List<Map<String, StoredSplits>> listSegments(String snapshotId) {
+    Map<String, Map<String, StoredSplits>> partsByEncoding = new HashMap<>();
     sessions.forEach((workerId, session) -> {
       if (session.liveness == Liveness.ALIVE && session.lastHeartbeat != null) {
-        for (StoredParts parts : session.lastHeartbeat.segments()) {
+        for (StoredSplits parts : session.lastHeartbeat.segments()) {
           partsByEncoding
               .computeIfAbsent(parts.encodingId(), _ -> new HashMap<>())
               .put(workerId, parts);

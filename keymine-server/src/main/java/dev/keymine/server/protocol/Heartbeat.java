@@ -2,7 +2,7 @@ package dev.keymine.server.protocol;
 
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.cluster.WorkerReport;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.rpc.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ public record Heartbeat(
     long reservedMemoryBytes,
     List<Driver> drivers,
     List<String> checkpointJobIds,
-    List<StoredParts> segments,
+    List<StoredSplits> segments,
     WorkerReport report)
     implements Request<Heartbeat.Reply> {
   /** A driver that the worker has started. */

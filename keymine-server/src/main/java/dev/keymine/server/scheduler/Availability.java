@@ -2,8 +2,8 @@ package dev.keymine.server.scheduler;
 
 import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.engine.encoding.SegmentLayout;
-import dev.keymine.engine.encoding.copy.PartInventory;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
+import dev.keymine.engine.encoding.copy.SplitInventory;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.server.membership.WorkerDirectory;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.Snapshot;
@@ -37,8 +37,9 @@ record Availability(List<String> unreachableShards, Set<String> shardWorkerIds) 
     if (!usesCopies || best.unreachableShards.isEmpty()) {
       return best;
     }
-    for (Map<String, StoredParts> partsByWorker : directory.listSegments(snapshot.id())) {
-      PartInventory copies = new PartInventory(new SegmentLayout(snapshot.shards()), partsByWorker);
+    for (Map<String, StoredSplits> partsByWorker : directory.listSegments(snapshot.id())) {
+      SplitInventory copies =
+          new SplitInventory(new SegmentLayout(snapshot.shards()), partsByWorker);
       List<Shard> uncopied =
           IntStream.range(0, snapshot.shards().size())
               .filter(index -> !copies.coversShard(index))

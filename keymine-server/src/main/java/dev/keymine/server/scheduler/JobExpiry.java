@@ -3,6 +3,7 @@ package dev.keymine.server.scheduler;
 import dev.keymine.api.PartialReason;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FailureClassifier;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobRecord;
@@ -18,10 +19,6 @@ import java.util.concurrent.locks.LockSupport;
 /** Ends jobs whose timeout has passed without a result from a driver. */
 public final class JobExpiry {
   private static final int MAX_CONCURRENT_COUNT = 8;
-
-  /** Any other error of a partial result fails the job, since each retry could repeat it. */
-  private static final Set<ErrorCode> TRANSIENT_ERROR_CODES =
-      Set.of(ErrorCode.UNAVAILABLE, ErrorCode.STALE_EPOCH, ErrorCode.CANCELLED);
 
   private static final System.Logger LOGGER = System.getLogger(JobExpiry.class.getName());
 
@@ -72,7 +69,8 @@ public final class JobExpiry {
           .commitPartialResult(job, PartialReason.TIMEOUT, unreachableShards);
     } catch (RuntimeException failure) {
       KeymineException e = KeymineException.from(failure);
-      if (TRANSIENT_ERROR_CODES.contains(e.getCode())) {
+      // Any other error of a partial result fails the job, since each retry could repeat it.
+      if (FailureClassifier.isAborted(e)) {
         throw e;
       }
       log.submitCommand(

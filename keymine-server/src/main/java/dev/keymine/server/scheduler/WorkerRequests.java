@@ -5,8 +5,10 @@ import dev.keymine.api.PartialReason;
 import dev.keymine.api.RuleTask;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Failure;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;
+import dev.keymine.engine.cluster.FailureClassifier;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.Acknowledgement;
@@ -207,12 +209,12 @@ public final class WorkerRequests {
       return Acknowledgement.INSTANCE;
     }
     JobExecution.WithdrawalCause cause =
-        switch (request.code()) {
-          case UNAVAILABLE, STATE_LOST, STALE_EPOCH, CANCELLED ->
+        switch (FailureClassifier.classifyFailure(Failure.ofCode(request.code()))) {
+          case REASSIGN_WORK, RECOMPUTE_STATE, RESTART_TASK ->
               JobExecution.WithdrawalCause.DRIVER_LOST;
-          case MEMORY_EXHAUSTED ->
+          case RETRY_WITH_LESS_MEMORY ->
               job.getPlacement().large() ? null : JobExecution.WithdrawalCause.SHARE_EXHAUSTED;
-          default -> null;
+          case READ_OTHER_REPLICA, FAIL_JOB -> null;
         };
     String message =
         request.message().length() > MAX_MESSAGE_LENGTH

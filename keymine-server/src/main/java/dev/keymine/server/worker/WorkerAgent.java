@@ -4,7 +4,7 @@ import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.engine.search.CheckpointStore;
 import dev.keymine.server.protocol.ConfirmDrivers;
 import dev.keymine.server.protocol.Heartbeat;
@@ -23,7 +23,7 @@ public record WorkerAgent(
     DriverHost driverHost,
     CacheReconciler reconciler,
     CheckpointStore checkpoints,
-    Supplier<List<StoredParts>> segments,
+    Supplier<List<StoredSplits>> segments,
     LongSupplier reservedMemoryBytes,
     Path cacheDirectory) {
   private static final System.Logger LOGGER = System.getLogger(WorkerAgent.class.getName());

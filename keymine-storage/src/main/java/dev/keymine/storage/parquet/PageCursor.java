@@ -132,7 +132,7 @@ final class PageCursor {
           description,
           () ->
               PageData.isReadInPlace(encoding) && !hasBitPackedLevels(located)
-                  ? PageData.locateParts(
+                  ? PageData.locateSplits(
                       decompressPage(located, input, output), located.header(), column, encoding)
                   : PageData.transcodePage(decodePage(located), column));
     }

@@ -28,7 +28,7 @@ record PageData(
     return encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY;
   }
 
-  static PageData locateParts(
+  static PageData locateSplits(
       byte[] data, PageHeader header, ColumnSchema column, Encoding encoding) {
     int levelStart = 0;
     int levelBytes = 0;

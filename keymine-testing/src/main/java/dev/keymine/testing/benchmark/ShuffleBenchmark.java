@@ -192,7 +192,7 @@ public final class ShuffleBenchmark implements JobKind<Long> {
 
   @Override
   public Long computeResult(ClusterSession session, JobSpecification specification) {
-    session.table.awaitEncoding();
+    session.attempts.awaitSplits();
     int[] columns = IntStream.range(0, session.table.getEncoding().columns().size()).toArray();
     RecordLayout layout = RecordLayout.create(0, columns, session.table.getCodeBits(columns));
     RowSample sample = RowSample.collectSample(session, columns, specification.driverMemoryBytes());

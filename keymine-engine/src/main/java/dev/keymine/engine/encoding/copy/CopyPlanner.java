@@ -1,7 +1,7 @@
 package dev.keymine.engine.encoding.copy;
 
-import dev.keymine.engine.encoding.PartIds;
 import dev.keymine.engine.encoding.SegmentLayout;
+import dev.keymine.engine.encoding.SplitIds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,12 +24,12 @@ public final class CopyPlanner {
 
   private record Placement(int shardIndex, String workerId) {}
 
-  private final PartInventory inventory;
+  private final SplitInventory inventory;
   private final Map<Placement, Integer> segmentCounts = new HashMap<>();
   private final Map<Route, Long> sharedRowCounts = new HashMap<>();
   private final Map<String, Long> storedRowCounts = new HashMap<>();
 
-  public CopyPlanner(PartInventory inventory) {
+  public CopyPlanner(SplitInventory inventory) {
     this.inventory = inventory;
   }
 
@@ -79,7 +79,7 @@ public final class CopyPlanner {
   }
 
   private int getShardIndex(int position) {
-    return PartIds.getShardIndex(inventory.getLayout().getSegmentId(position));
+    return SplitIds.getShardIndex(inventory.getLayout().getSegmentId(position));
   }
 
   private Stream<Route> listRoutes(Set<String> holderIds) {

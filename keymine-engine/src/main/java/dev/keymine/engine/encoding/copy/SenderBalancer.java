@@ -18,13 +18,13 @@ public final class SenderBalancer {
   /** A sender keeps its segments while it needs at most this multiple of the mean time. */
   private static final double TOLERATED_IMBALANCE = 1.1;
 
-  private final PartInventory inventory;
+  private final SplitInventory inventory;
   private final SegmentLayout layout;
   private final ToDoubleFunction<String> getSpeed;
   private final Map<String, Long> rowCountByWorker = new HashMap<>();
 
   /** {@code getSpeed} returns a worker's speed relative to a healthy one. */
-  public SenderBalancer(PartInventory inventory, ToDoubleFunction<String> getSpeed) {
+  public SenderBalancer(SplitInventory inventory, ToDoubleFunction<String> getSpeed) {
     this.inventory = inventory;
     this.getSpeed = getSpeed;
     layout = inventory.getLayout();

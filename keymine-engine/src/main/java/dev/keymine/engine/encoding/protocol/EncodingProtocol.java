@@ -274,13 +274,10 @@ public final class EncodingProtocol {
       implements Request<StepResult>, Relayable {}
 
   /**
-   * The end of a step on one shard.
-   *
-   * @param columns those that the step has stored
-   * @param ownerUnreachable whether it failed because no route led to an owner
+   * The columns that a step has stored. A worker without a route to an owner fails with itself as
+   * the peer.
    */
-  public record StepResult(List<EncodedColumn> columns, boolean ownerUnreachable)
-      implements RelayableReply {}
+  public record StepResult(List<EncodedColumn> columns) implements RelayableReply {}
 
   /** A request of a shard's holder to one owner, about several columns or partitions. */
   public sealed interface OwnerRequest<R extends OwnerReply> extends Request<R>, Relayable {}

@@ -18,10 +18,10 @@ public final class SegmentProtocol {
   public record CopiedEncoding(String id, List<Encoding.Column> columns) {}
 
   /** Asks for a worker's shards and segments of an encoding, and protects them from eviction. */
-  public record ListParts(String encodingId) implements Request<StoredParts> {}
+  public record ListSplits(String encodingId) implements Request<StoredSplits> {}
 
   /** Parts of one encoding on one worker. */
-  public record StoredParts(String encodingId, List<Integer> partIds) {}
+  public record StoredSplits(String encodingId, List<Integer> splitIds) {}
 
   /** Makes a worker fetch a segment. The reply means that it is on disk, and verified there. */
   public record CopySegment(

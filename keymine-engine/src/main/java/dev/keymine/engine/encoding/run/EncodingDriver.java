@@ -2,11 +2,11 @@ package dev.keymine.engine.encoding.run;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.ShardsUnreachableException;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.EncodeSnapshot;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunOutcome;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.Snapshot;

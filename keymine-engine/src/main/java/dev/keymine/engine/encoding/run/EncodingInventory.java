@@ -2,8 +2,9 @@ package dev.keymine.engine.encoding.run;
 
 import dev.keymine.api.JobProgress;
 import dev.keymine.common.ErrorCode;
-import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.ShardsUnreachableException;
+import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.Encoding;
@@ -13,7 +14,6 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumns;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.CopyShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.DiscardStagedShards;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ListColumns;
-import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.Shard;
@@ -29,11 +29,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -51,12 +50,14 @@ final class EncodingInventory {
   private static final int GENERATION_DIGIT_COUNT = 8;
 
   private final Snapshot snapshot;
+  private final WorkerRegistry workers;
+  private final Set<String> memberIds;
 
   /** The copies of all shards are numbered consecutively. This has each shard's first number. */
   private final int[] firstCopyIndexes;
 
   // Written under this lock while the replies arrive, and used by one thread afterwards.
-  private final Map<String, WorkerCapacity> liveWorkers = new TreeMap<>();
+
   private final Map<Integer, ColumnHoldings> holdingsByColumn = new HashMap<>();
   private final Map<ColumnVersion, ColumnHeader> donorHeaders = new HashMap<>();
   private final BitSet excludedCopies = new BitSet();
@@ -68,7 +69,10 @@ final class EncodingInventory {
   /** Creates an inventory without columns. */
   EncodingInventory(Snapshot snapshot, List<WorkerCapacity> workers) {
     this.snapshot = snapshot;
-    workers.forEach(worker -> liveWorkers.put(worker.workerId(), worker));
+    this.workers =
+        WorkerRegistry.ofWorkers(
+            workers.stream().sorted(Comparator.comparing(WorkerCapacity::workerId)).toList());
+    memberIds = Set.copyOf(WorkerCapacity.listIds(workers));
     firstCopyIndexes = new int[snapshot.shards().size()];
     for (int i = 1; i < firstCopyIndexes.length; i++) {
       firstCopyIndexes[i] =
@@ -82,25 +86,20 @@ final class EncodingInventory {
       Snapshot snapshot,
       List<WorkerCapacity> workers) {
     EncodingInventory inventory = new EncodingInventory(snapshot, workers);
-    Consumer<String> askWorker =
+    Function<String, String> askWorker =
         workerId -> {
-          try {
-            inventory.addColumns(
-                workerId, callWorker.apply(workerId, new ListColumns(snapshot.id())));
-          } catch (KeymineException e) {
-            if (e.getCode() != ErrorCode.UNAVAILABLE) {
-              throw e;
-            }
-            inventory.excludeWorker(workerId);
-          }
+          inventory.addColumns(
+              workerId, callWorker.apply(workerId, new ListColumns(snapshot.id())));
+          return workerId;
         };
     List<String> holderIds = inventory.listHolders();
-    Futures.runForEach(holderIds, LISTING_CONCURRENCY, askWorker);
+    inventory.workers.callResponsiveWorkers(holderIds, LISTING_CONCURRENCY, askWorker);
     if (inventory.hasOnlyAdoptedColumns()) {
       // The newest version of a donor may be on a worker that has no shard of this snapshot.
-      Set<String> otherIds = new TreeSet<>(inventory.liveWorkers.keySet());
+      Set<String> otherIds = new TreeSet<>(inventory.memberIds);
       holderIds.forEach(otherIds::remove);
-      Futures.runForEach(List.copyOf(otherIds), LISTING_CONCURRENCY, askWorker);
+      inventory.workers.callResponsiveWorkers(
+          List.copyOf(otherIds), LISTING_CONCURRENCY, askWorker);
     }
     return inventory;
   }
@@ -149,8 +148,14 @@ final class EncodingInventory {
         + snapshot.shards().get(shardIndex).locations().indexOf(location);
   }
 
-  synchronized void excludeWorker(String workerId) {
-    liveWorkers.remove(workerId);
+  /** Stops using a worker whose links are cut. */
+  void excludeWorker(String workerId) {
+    workers.reportFailure(
+        workerId, new KeymineException(ErrorCode.UNAVAILABLE, workerId + " is isolated"));
+  }
+
+  private boolean isLive(String workerId) {
+    return memberIds.contains(workerId) && !workers.isUnresponsive(workerId);
   }
 
   /** Stops using a copy whose file is not the one in the manifest. */
@@ -179,7 +184,7 @@ final class EncodingInventory {
   }
 
   List<WorkerCapacity> listLiveWorkers() {
-    return List.copyOf(liveWorkers.values());
+    return workers.listReachableWorkers();
   }
 
   /** Returns the live workers that have a shard file, sorted by id. */
@@ -194,8 +199,7 @@ final class EncodingInventory {
   private List<ShardLocation> listLiveLocations(int shardIndex) {
     List<ShardLocation> locations = new ArrayList<>(snapshot.shards().get(shardIndex).locations());
     locations.removeIf(location ->
-        !liveWorkers.containsKey(location.workerId())
-            || excludedCopies.get(getCopyIndex(shardIndex, location)));
+        !isLive(location.workerId()) || excludedCopies.get(getCopyIndex(shardIndex, location)));
     return locations;
   }
 
@@ -217,7 +221,7 @@ final class EncodingInventory {
             snapshot.shards().get(i).locations().stream()
                 .filter(Predicate.not(listLiveLocations(i)::contains)))
         .map(location ->
-            liveWorkers.containsKey(location.workerId())
+            isLive(location.workerId())
                 ? "%s on %s has changed or is missing"
                     .formatted(location.path(), location.workerId())
                 : location.workerId() + " is down or cannot be reached")

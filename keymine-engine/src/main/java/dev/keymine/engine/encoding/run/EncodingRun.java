@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding.run;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.ShardsUnreachableException;
 import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.Encoding;
@@ -17,7 +18,6 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.ShardSummary;
 import dev.keymine.engine.encoding.staging.ColumnBudget;
 import dev.keymine.engine.encoding.values.ColumnSummary;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.RelayRouter;
@@ -35,7 +35,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Controls one attempt to encode a snapshot. Any failure ends it. The workers keep the columns that
@@ -88,11 +87,7 @@ final class EncodingRun {
     tag = new JobTag(inventory.createRunId(), 0, requester.user(), requester.priority());
     List<WorkerCapacity> owners = selectOwners(snapshot, inventory);
     participants =
-        new RunParticipants(
-            router,
-            tag,
-            owners.stream().map(WorkerCapacity::workerId).toList(),
-            inventory.listHolders());
+        new RunParticipants(router, tag, WorkerCapacity.listIds(owners), inventory.listHolders());
     long minMemoryBytes = owners.stream().mapToLong(WorkerCapacity::memoryBytes).min().orElse(0);
     balancer = new OwnerBalancer(owners.size());
     planner = new DictionaryPlanner(owners.size(), minMemoryBytes, balancer);
@@ -147,7 +142,7 @@ final class EncodingRun {
       return selection.createEncoding(steps.getColumns(), participants.finishRun(encodingId));
     } catch (RuntimeException | Error e) {
       participants.abortRun();
-      if (e instanceof KeymineException failure) {
+      if (e instanceof KeymineException failure && !(e instanceof ShardsUnreachableException)) {
         // A worker also counts the shards that an earlier plan of this run gave it.
         if (failure.getCode() == ErrorCode.LIMIT_EXCEEDED) {
           requireAllCopies();
@@ -156,11 +151,6 @@ final class EncodingRun {
       }
       throw e;
     }
-  }
-
-  /** Returns a worker that made {@link #execute} fail because its links are cut. */
-  @Nullable String findIsolatedWorker() {
-    return participants.findIsolatedWorker();
   }
 
   /** Returns whether {@link #execute} failed on a column that the next run encodes afresh. */

@@ -1,8 +1,8 @@
 package dev.keymine.engine.encoding.run;
 
-import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.PeriodicTask;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodedColumn;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
@@ -20,6 +20,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
 import dev.keymine.engine.encoding.staging.ColumnBudget;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.runtime.RenewLease;
 import dev.keymine.rpc.RelayRouter;
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.spi.Snapshot;
@@ -39,10 +40,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The workers of one encoding run, as its controller sees them. Until the run is finished it renews
- * their leases, and interrupts the thread that created it if one of them fails.
+ * their leases, and interrupts the thread that created it if one of them fails. A failure that
+ * names a peer would recur in any run with that worker.
  */
 final class RunParticipants {
-  private static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
   /** A run below this fraction of a worker's column limit saves the round trip to reserve it. */
   private static final int UNRESERVED_COLUMN_DIVISOR = 16;
@@ -65,9 +66,8 @@ final class RunParticipants {
 
   private final Map<String, OpenedRun> openedRuns = new ConcurrentHashMap<>();
   private final Thread runThread = Thread.currentThread();
-  private final Thread leaseThread = Thread.ofVirtual().unstarted(this::renewLeases);
+  private @Nullable PeriodicTask renewal;
   private volatile @Nullable KeymineException renewalFailure;
-  private volatile @Nullable String isolatedWorkerId;
 
   RunParticipants(RelayRouter router, JobTag tag, List<String> ownerIds, List<String> holderIds) {
     this.router = router;
@@ -93,13 +93,17 @@ final class RunParticipants {
         openedRuns.put(workerId, router.callOnAnyRoute(workerId, request));
       } catch (KeymineException e) {
         // The next inventory finds a lost holder, but it does not ask the other workers.
-        if (e.getCode() == ErrorCode.UNAVAILABLE && !holderIds.contains(workerId)) {
-          isolatedWorkerId = workerId;
-        }
-        throw e;
+        throw holderIds.contains(workerId) ? e : e.attributeToPeer(workerId);
       }
     });
-    leaseThread.start();
+    renewal =
+        new PeriodicTask(
+            RenewLease.INTERVAL,
+            this::checkWorkers,
+            failure -> {
+              renewalFailure = failure;
+              runThread.interrupt();
+            });
     return ownerIds.stream().map(id -> getOpenedRun(id).dictionaries()).toList();
   }
 
@@ -191,15 +195,15 @@ final class RunParticipants {
   /** Runs a step on a holder, and returns the columns that it has stored. */
   <Q extends Request<StepResult> & Relayable> List<EncodedColumn> runStep(
       String workerId, Q request) {
-    StepResult result = router.call(workerId, request);
-    if (result.ownerUnreachable()) {
-      // This fails if the owner is at fault.
-      checkWorkers();
-      isolatedWorkerId = workerId;
-      throw new KeymineException(
-          ErrorCode.UNAVAILABLE, "Worker " + workerId + " has no route to a dictionary owner");
+    try {
+      return router.call(workerId, request).columns();
+    } catch (KeymineException e) {
+      if (e.getFailure().peerId() != null) {
+        // The worker has no route to an owner. This fails if the owner is at fault.
+        checkWorkers();
+      }
+      throw e;
     }
-    return result.columns();
   }
 
   void closeDictionaries(List<ColumnPlan.PassPlan> plans) {
@@ -217,11 +221,6 @@ final class RunParticipants {
         entry -> router.call(entry.getKey(), new CloseDictionaries(tag, entry.getValue())));
   }
 
-  /** Returns a worker that made the run fail, and would make the next run fail too. */
-  @Nullable String findIsolatedWorker() {
-    return isolatedWorkerId;
-  }
-
   /**
    * Returns the failure of a lease renewal if that interrupted the run, or else {@code failure}.
    */
@@ -234,7 +233,7 @@ final class RunParticipants {
    * memory. Returns the bytes that each worker has received.
    */
   Map<String, Long> finishRun(String encodingId) {
-    leaseThread.interrupt();
+    stopRenewal();
     Map<String, Long> receivedBytes = new ConcurrentHashMap<>();
     runForWorkers(workerId -> {
       RunStatus status = tryReleaseState(workerId, encodingId);
@@ -248,7 +247,7 @@ final class RunParticipants {
   }
 
   void abortRun() {
-    leaseThread.interrupt();
+    stopRenewal();
     Thread.startVirtualThread(() -> runForWorkers(workerId -> tryReleaseState(workerId, null)));
   }
 
@@ -273,17 +272,9 @@ final class RunParticipants {
     runForWorkers(workerId -> router.call(workerId, new GetRunStatus(tag)));
   }
 
-  private void renewLeases() {
-    try {
-      while (true) {
-        Futures.sleep(LEASE_RENEWAL_INTERVAL);
-        checkWorkers();
-      }
-    } catch (KeymineException e) {
-      if (!Thread.currentThread().isInterrupted()) {
-        renewalFailure = e;
-        runThread.interrupt();
-      }
+  private void stopRenewal() {
+    if (renewal != null) {
+      renewal.close();
     }
   }
 }

@@ -1,24 +1,22 @@
 package dev.keymine.engine.encoding.run;
 
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.Futures;
-import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.ShardsUnreachableException;
+import dev.keymine.engine.cluster.WorkerLoads;
+import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ListColumns;
-import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.Snapshot;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -30,17 +28,22 @@ final class SharedPlacement {
   /** A shard that this many workers in turn could not read has itself changed or gone. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
+  /** Outlasts every encoding. */
+  private static final Duration EXCLUSION = Duration.ofDays(365);
+
   private final Transport transport;
   private final Snapshot snapshot;
-  private final List<WorkerCapacity> liveWorkers;
 
-  /** The workers that failed to read some shard. They keep their other shards, and get no more. */
-  private final Set<String> failedIds = new HashSet<>();
+  /**
+   * A worker that fails to read some shard is excluded: it keeps its other shards, and gets no
+   * more.
+   */
+  private final WorkerRegistry workers;
 
   SharedPlacement(Transport transport, Snapshot snapshot, List<WorkerCapacity> liveWorkers) {
     this.transport = transport;
     this.snapshot = snapshot;
-    this.liveWorkers = liveWorkers;
+    workers = WorkerRegistry.ofWorkers(liveWorkers);
   }
 
   /**
@@ -57,7 +60,9 @@ final class SharedPlacement {
         failedShardIds = Set.copyOf(e.getShardIds());
         for (Shard shard : placed.shards()) {
           if (failedShardIds.contains(shard.id())) {
-            shard.locations().forEach(location -> failedIds.add(location.workerId()));
+            shard
+                .locations()
+                .forEach(location -> workers.excludeWorker(location.workerId(), EXCLUSION));
           }
         }
         if (attemptCount == MAX_ATTEMPT_COUNT
@@ -117,14 +122,10 @@ final class SharedPlacement {
   }
 
   private List<String> listCandidates(Predicate<String> filter) {
-    List<WorkerCapacity> candidates =
-        liveWorkers.stream()
-            .filter(
-                worker -> filter.test(worker.workerId()) && !failedIds.contains(worker.workerId()))
-            .toList();
-    return WorkerCapacity.excludeDraining(candidates).stream()
-        .map(WorkerCapacity::workerId)
-        .toList();
+    List<WorkerCapacity> candidates = workers.listReachableWorkers();
+    candidates.removeIf(
+        worker -> !filter.test(worker.workerId()) || workers.isExcluded(worker.workerId()));
+    return WorkerCapacity.listIds(WorkerCapacity.excludeDraining(candidates));
   }
 
   /**
@@ -132,27 +133,13 @@ final class SharedPlacement {
    * files, and answers.
    */
   private Map<String, List<Integer>> listCachedShards() {
-    Map<String, List<Integer>> replies = new ConcurrentHashMap<>();
-    Futures.runForEach(
-        liveWorkers.stream()
-            .map(WorkerCapacity::workerId)
-            .filter(snapshot.source()::isReadableBy)
-            .toList(),
+    return workers.callResponsiveWorkers(
+        workers.listReachableIds().stream().filter(snapshot.source()::isReadableBy).toList(),
         EncodingInventory.LISTING_CONCURRENCY,
-        workerId -> {
-          try {
-            replies.put(
-                workerId,
-                transport.call(workerId, new ListColumns(snapshot.id())).columns().stream()
-                    .flatMap(column -> column.shardIndexes().stream())
-                    .distinct()
-                    .toList());
-          } catch (KeymineException e) {
-            if (e.getCode() != ErrorCode.UNAVAILABLE) {
-              throw e;
-            }
-          }
-        });
-    return replies;
+        workerId ->
+            transport.call(workerId, new ListColumns(snapshot.id())).columns().stream()
+                .flatMap(column -> column.shardIndexes().stream())
+                .distinct()
+                .toList());
   }
 }

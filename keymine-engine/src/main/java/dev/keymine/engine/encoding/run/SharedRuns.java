@@ -4,12 +4,13 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FailureClassifier;
+import dev.keymine.engine.cluster.ShardsUnreachableException;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.EncodeSnapshot;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunOutcome;
 import dev.keymine.engine.encoding.store.EncodedShardCache;
-import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.RelayRouter;
@@ -51,13 +52,13 @@ public final class SharedRuns implements AutoCloseable {
         outcome.complete(task.get());
       } catch (RuntimeException | Error e) {
         KeymineException failure = KeymineException.from(e);
-        switch (failure.getCode()) {
-          // The last two would tell a waiting job that it has itself been cancelled or replaced.
-          case UNAVAILABLE, CANCELLED, STALE_EPOCH ->
-              outcome.complete(
-                  new RunOutcome(
-                      null, List.of(), "The encoding run was aborted: " + failure.getMessage()));
-          default -> outcome.completeExceptionally(failure);
+        if (FailureClassifier.isAborted(failure)) {
+          // Its code could tell a waiting job that it has itself been cancelled or replaced.
+          outcome.complete(
+              new RunOutcome(
+                  null, List.of(), "The encoding run was aborted: " + failure.getMessage()));
+        } else {
+          outcome.completeExceptionally(failure);
         }
       }
     }
@@ -136,8 +137,10 @@ public final class SharedRuns implements AutoCloseable {
               context, router, request.tag(), request.snapshot(), inventory, rejectedColumns);
       try {
         return new RunOutcome(run.execute(), List.of(), null);
+      } catch (ShardsUnreachableException e) {
+        throw e;
       } catch (KeymineException e) {
-        String isolatedId = run.findIsolatedWorker();
+        String isolatedId = e.getFailure().peerId();
         if (isolatedId != null) {
           inventory.excludeWorker(isolatedId);
           isolatedIds.add(isolatedId);

@@ -5,7 +5,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopiedEncoding;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.engine.encoding.values.BitPacking;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -142,7 +142,7 @@ public final class SegmentCache implements AutoCloseable {
   }
 
   /** Returns the ascending segment ids of each encoding. */
-  public List<StoredParts> listSegments() {
+  public List<StoredSplits> listSegments() {
     Map<String, SortedSet<Integer>> idsByEncoding = new TreeMap<>();
     entries.values().stream()
         .filter(entry -> !entry.isUnreadable.get())
@@ -150,7 +150,7 @@ public final class SegmentCache implements AutoCloseable {
         .forEach(key ->
             idsByEncoding.computeIfAbsent(key.encodingId, _ -> new TreeSet<>()).add(key.segmentId));
     return idsByEncoding.entrySet().stream()
-        .map(each -> new StoredParts(each.getKey(), List.copyOf(each.getValue())))
+        .map(each -> new StoredSplits(each.getKey(), List.copyOf(each.getValue())))
         .toList();
   }
 

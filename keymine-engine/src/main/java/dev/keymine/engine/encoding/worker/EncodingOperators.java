@@ -26,7 +26,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayableReply;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReserveColumns;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.engine.encoding.run.SharedRuns;
 import dev.keymine.engine.encoding.staging.ColumnBudget;
 import dev.keymine.engine.encoding.staging.StagingArea;
@@ -112,11 +112,11 @@ public final class EncodingOperators implements AutoCloseable {
    * Returns an encoded shard or a segment of one, or throws {@code STATE_LOST}. Each call protects
    * the shard from eviction for a minute.
    */
-  public EncodedShard getShard(String encodingId, int partId) {
-    return segments.getPart(encodingId, partId);
+  public EncodedShard getShard(String encodingId, int splitId) {
+    return segments.getPart(encodingId, splitId);
   }
 
-  public List<StoredParts> listSegments() {
+  public List<StoredSplits> listSegments() {
     return caches.segments().listSegments();
   }
 

@@ -385,14 +385,17 @@ final class RunState implements JobRegistry.Resource {
     try {
       List<EncodedColumn> stored = step.apply(getEncoder(shardIndex));
       releaseStoredColumns(shardIndex, stored);
-      result.complete(new StepResult(stored, false));
+      result.complete(new StepResult(stored));
     } catch (RuntimeException | Error e) {
-      if (KeymineException.from(e).getCode() != ErrorCode.UNAVAILABLE) {
-        result.completeExceptionally(
-            new KeymineException(ErrorCode.STATE_LOST, "Step " + stepIndex + " failed: " + e, e));
-        throw e;
+      KeymineException failure =
+          KeymineException.from(e).attributeToPeer(context.config().workerId());
+      if (failure.getCode() == ErrorCode.UNAVAILABLE) {
+        result.completeExceptionally(failure);
+        throw failure;
       }
-      result.complete(new StepResult(List.of(), true));
+      result.completeExceptionally(
+          new KeymineException(ErrorCode.STATE_LOST, "Step " + stepIndex + " failed: " + e, e));
+      throw e;
     }
     return result.join();
   }

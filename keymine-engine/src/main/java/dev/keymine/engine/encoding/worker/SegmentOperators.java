@@ -6,16 +6,16 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.EncodingId;
-import dev.keymine.engine.encoding.PartIds;
 import dev.keymine.engine.encoding.SegmentView;
+import dev.keymine.engine.encoding.SplitIds;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopiedEncodings;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopySegment;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.ListCopiedEncodings;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.ListParts;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.ListSplits;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.ReadSegmentChunk;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.SegmentChunk;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.engine.encoding.store.BlockStore;
 import dev.keymine.engine.encoding.store.StoredSegment;
 import dev.keymine.engine.encoding.values.BitPacking;
@@ -57,7 +57,7 @@ final class SegmentOperators {
     router.register(
         ListCopiedEncodings.class,
         request -> new CopiedEncodings(caches.segments().listEncodings(request.snapshotId())));
-    router.register(ListParts.class, this::listParts);
+    router.register(ListSplits.class, this::listSplits);
     router.register(CopySegment.class, this::copySegment);
     router.register(ReadSegmentChunk.class, this::readChunk);
   }
@@ -65,19 +65,19 @@ final class SegmentOperators {
   /**
    * Returns a shard or a segment, or throws {@code STATE_LOST}. A shard serves all its segments.
    */
-  EncodedShard getPart(String encodingId, int partId) {
+  EncodedShard getPart(String encodingId, int splitId) {
     EncodedShard copy =
-        PartIds.isSegment(partId) ? caches.segments().findSegment(encodingId, partId) : null;
+        SplitIds.isSegment(splitId) ? caches.segments().findSegment(encodingId, splitId) : null;
     if (copy != null) {
       return copy;
     }
     EncodingId id = EncodingId.parse(encodingId);
     EncodedShard shard =
-        caches.shards().getShard(id.snapshotId(), PartIds.getShardIndex(partId), id.versions());
-    return PartIds.isSegment(partId) ? new SegmentView(shard, partId) : shard;
+        caches.shards().getShard(id.snapshotId(), SplitIds.getShardIndex(splitId), id.versions());
+    return SplitIds.isSegment(splitId) ? new SegmentView(shard, splitId) : shard;
   }
 
-  private StoredParts listParts(ListParts request) {
+  private StoredSplits listSplits(ListSplits request) {
     EncodingId id = EncodingId.parse(request.encodingId());
     Stream<Integer> shardIndexes =
         caches.shards().listColumns(id.snapshotId()).stream()
@@ -85,7 +85,7 @@ final class SegmentOperators {
             .distinct()
             .filter(
                 index -> caches.shards().findShard(id.snapshotId(), index, id.versions()) != null);
-    return new StoredParts(
+    return new StoredSplits(
         request.encodingId(),
         Stream.concat(shardIndexes, caches.segments().retainSegments(request.encodingId()).stream())
             .toList());
@@ -137,8 +137,8 @@ final class SegmentOperators {
   }
 
   private StoredSegment downloadSegment(CopySegment request, BlockStore store) {
-    long firstRow = PartIds.getFirstRow(request.segmentId(), request.shardRowCount());
-    long endRow = firstRow + PartIds.countRows(request.segmentId(), request.shardRowCount());
+    long firstRow = SplitIds.getFirstRow(request.segmentId(), request.shardRowCount());
+    long endRow = firstRow + SplitIds.countRows(request.segmentId(), request.shardRowCount());
     IntStream.Builder chunkRowCounts = IntStream.builder();
     List<BlockStore.Block[]> blocksByChunk = new ArrayList<>();
     for (long nextRow = firstRow; nextRow < endRow; ) {

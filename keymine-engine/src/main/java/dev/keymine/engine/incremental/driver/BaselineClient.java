@@ -173,7 +173,7 @@ public final class BaselineClient {
   /** Stores a page on {@code copyCount} workers, from the {@code offset}-th after the driver's. */
   private void writeCopies(String name, Page page, int offset, int copyCount) {
     List<String> workerIds = new ArrayList<>(session.workers.listReducerIds());
-    Collections.rotate(workerIds, -workerIds.indexOf(session.context.config().workerId()) - offset);
+    Collections.rotate(workerIds, -workerIds.indexOf(session.driverId) - offset);
     var _ =
         queryWorkers(
             workerIds.subList(0, Math.min(copyCount, workerIds.size())),

@@ -2,12 +2,10 @@ package dev.keymine.engine.incremental.driver;
 
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.SendQueue;
 import dev.keymine.engine.incremental.protocol.KeyFilter;
 import dev.keymine.engine.incremental.protocol.KeyRequests;
 import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.incremental.protocol.NewRows;
-import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.kernel.record.ShuffleKey;
 import java.util.ArrayList;
@@ -17,10 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,10 +80,10 @@ public final class NewKeyClient {
         batch -> {
           List<KeyRequests.Query> queries = createQueries(batch, /* forCounts= */ true);
           List<KeyUnion> unions = listNewKeys(queries);
-          return session.table.retryAttempt(() -> {
+          return session.attempts.retryAttempt(() -> {
             // The first few workers have most of the keys that any has.
             List<Map.Entry<String, int[]>> holders =
-                List.copyOf(session.table.holders.getShardIndexesByWorker().entrySet());
+                List.copyOf(session.placement.getSplitsByWorker().entrySet());
             for (int start = 0, end = 1; start < holders.size(); start = end, end *= STEP_GROWTH) {
               removeOldKeys(holders.subList(start, Math.min(end, holders.size())), batch, unions);
             }
@@ -103,13 +98,10 @@ public final class NewKeyClient {
 
   /** Returns how many new rows pass {@code filters}. */
   public long countNewRows(List<BucketFilter> filters) {
-    return scanTable((workerId, partIds) ->
-            session
-                .client
-                .getTransport()
-                .call(
-                    workerId,
-                    new KeyRequests.CountNewRows(session.tag, createSource(partIds), filters)))
+    return session
+        .stages
+        .scanTable(
+            splitIds -> new KeyRequests.CountNewRows(session.tag, createSource(splitIds), filters))
         .stream()
         .mapToLong(KeyRequests.NewRowCount::newRowCount)
         .sum();
@@ -157,7 +149,7 @@ public final class NewKeyClient {
 
   private List<KeyRequests.Query> createQueries(List<KeyBudget> batch, boolean forCounts) {
     Map<Integer, Long> maxCodes = findMaxOldCodes(batch);
-    int holderCount = session.table.holders.getShardIndexesByWorker().size();
+    int holderCount = session.placement.getSplitsByWorker().size();
     List<KeyRequests.Query> queries = new ArrayList<>();
     for (KeyBudget budget : batch) {
 
@@ -178,7 +170,7 @@ public final class NewKeyClient {
   /** Returns the most keys of a filter that goes to all workers. */
   private double countFilterKeys(KeyBudget budget) {
     return budget.maxBytes
-        / session.table.holders.getShardIndexesByWorker().size()
+        / session.placement.getSplitsByWorker().size()
         * Byte.SIZE
         / KeyFilter.BITS_PER_KEY;
   }
@@ -194,8 +186,7 @@ public final class NewKeyClient {
 
   private Map<Integer, Long> findMaxOldCodes(List<KeyBudget> batch) {
     Map<Integer, Long> known =
-        maxOldCodes.computeIfAbsent(
-            session.table.getEncoding().id(), _ -> new ConcurrentHashMap<>());
+        maxOldCodes.computeIfAbsent(session.table.getDataId(), _ -> new ConcurrentHashMap<>());
     int[] columnIndexes =
         batch.stream()
             .flatMapToInt(budget -> Arrays.stream(budget.key.columnIndexes()))
@@ -204,14 +195,8 @@ public final class NewKeyClient {
             .toArray();
     if (columnIndexes.length > 0) {
       Collection<KeyRequests.MaxCodes> replies =
-          scanTable((workerId, partIds) ->
-              session
-                  .client
-                  .getTransport()
-                  .call(
-                      workerId,
-                      new KeyRequests.FindMaxOldCodes(
-                          session.tag, createSource(partIds), columnIndexes)));
+          session.stages.scanTable(splitIds ->
+              new KeyRequests.FindMaxOldCodes(session.tag, createSource(splitIds), columnIndexes));
       for (int i = 0; i < columnIndexes.length; i++) {
         int index = i;
         known.put(
@@ -224,7 +209,9 @@ public final class NewKeyClient {
 
   private List<KeyUnion> listNewKeys(List<KeyRequests.Query> queries) {
     Collection<KeyRequests.KeyLists> replies =
-        scanTable((workerId, partIds) -> listKeys(workerId, partIds, queries));
+        session.attempts.retryAttempt(() ->
+            session.stages.collectReceipts(
+                (workerId, splitIds) -> listKeys(workerId, splitIds, queries)));
     return session.compute.call(
         () -> IntStream.range(0, queries.size()).mapToObj(i -> new KeyUnion(replies, i)).toList());
   }
@@ -256,7 +243,7 @@ public final class NewKeyClient {
     List<KeyRequests.KeyLists> replies =
         Futures.mapConcurrently(
             holders,
-            session.context.config().getCallConcurrency(),
+            session.engineConfig.getCallConcurrency(),
             holder -> listKeys(holder.getKey(), holder.getValue(), queries));
     for (int i = 0; i < open.size(); i++) {
       KeyUnion old = new KeyUnion(replies, i);
@@ -270,41 +257,26 @@ public final class NewKeyClient {
 
   /** Filters and keys count as shuffled bytes, since they replace those of rows. */
   private KeyRequests.KeyLists listKeys(
-      String workerId, int[] partIds, List<KeyRequests.Query> queries) {
+      String workerId, int[] splitIds, List<KeyRequests.Query> queries) {
     KeyRequests.KeyLists reply =
-        session
-            .client
-            .getTransport()
-            .call(
-                workerId,
-                new KeyRequests.ListKeys(
-                    session.tag, createSource(partIds), session.options.nullsDistinct(), queries));
+        session.client.call(
+            workerId,
+            new KeyRequests.ListKeys(
+                session.tag, createSource(splitIds), session.options.nullsDistinct(), queries));
     for (KeyRequests.Query query : queries) {
       session.statistics.countReceivedBytes(
           workerId, query.oldKeyFilter() == null ? 0 : query.oldKeyFilter().getSizeBytes());
     }
     session.statistics.countReceivedBytes(
-        session.context.config().workerId(),
+        session.driverId,
         reply.lists().stream()
             .mapToLong(list -> list.keys().block().length + list.exclusiveKeys().block().length)
             .sum());
     return reply;
   }
 
-  private KeyRequests.Source createSource(int[] partIds) {
+  private KeyRequests.Source createSource(int[] splitIds) {
     return new KeyRequests.Source(
-        session.table.getEncoding().id(), partIds, newRows.selectParts(partIds));
-  }
-
-  private <R extends ScanReceipt> Collection<R> scanTable(BiFunction<String, int[], R> call) {
-    return session.table.retryAttempt(() -> {
-      Queue<R> replies = new ConcurrentLinkedQueue<>();
-      session.stages.scanTable(
-          session.table.holders.getShardIndexesByWorker(),
-          SendQueue.Ticket.UNQUEUED,
-          call,
-          replies::add);
-      return replies;
-    });
+        session.table.getDataId(), splitIds, newRows.selectSplits(splitIds));
   }
 }

@@ -4,7 +4,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.EncodingId;
-import dev.keymine.engine.encoding.PartIds;
+import dev.keymine.engine.encoding.SplitIds;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.incremental.protocol.NewRows;
@@ -153,7 +153,7 @@ final class RowMatcher {
   }
 
   private void matchRows() {
-    if (!EncodingId.parse(session.table.getEncoding().id())
+    if (!EncodingId.parse(session.table.getDataId())
         .sharesCodes(EncodingId.parse(baseline.encodingId()), selectedColumns)) {
       throw new ReuseException(
           "files were rewritten or removed, and a column was encoded afresh, so their rows cannot be compared");
@@ -211,8 +211,7 @@ final class RowMatcher {
         RecordLayout.create(0, selectedColumns, codeBits)
             .appendField(NewRows.ID_COLUMN, idBits)
             .appendField(RecordLayout.NEW_ROW_COLUMN, 1);
-    ShuffleKey key =
-        new ShuffleKey(selectedColumns, codeBits, session.context.config().hashBits(), 1);
+    ShuffleKey key = new ShuffleKey(selectedColumns, codeBits, session.engineConfig.hashBits(), 1);
     double rowCount = (double) (addedRowCount + removedRowCount);
     double maxEqualRowCount =
         MAX_EQUAL_ROW_SHARE * shuffler.getWaveCapacityBytes() / layout.getPlannedBytes();
@@ -269,33 +268,31 @@ final class RowMatcher {
         bucketBytes,
         reducerCount,
         request -> new RowRequests.SendChangedShards(session.tag, request, baseline.encodingId()),
-        this::locateParts);
+        this::locateSplits);
   }
 
   /** Returns the part ids of {@link RowRequests.SendChangedShards} by sender. Thread-safe. */
-  private Map<String, int[]> locateParts() {
+  private Map<String, int[]> locateSplits() {
     if (unfinishedDeliveryCount.incrementAndGet() > MAX_UNFINISHED_DELIVERY_COUNT) {
       throw new ReuseException(REPEATED_FAILURE_REASON);
     }
-    Map<String, int[]> partIdsByWorker =
-        new HashMap<>(session.table.holders.getShardIndexesByWorker());
-    partIdsByWorker.replaceAll((_, partIds) ->
-        Arrays.stream(partIds)
-            .filter(id -> newRowsByShard.containsKey(PartIds.getShardIndex(id)))
+    Map<String, int[]> splitIdsByWorker = new HashMap<>(session.placement.getSplitsByWorker());
+    splitIdsByWorker.replaceAll((_, splitIds) ->
+        Arrays.stream(splitIds)
+            .filter(id -> newRowsByShard.containsKey(SplitIds.getShardIndex(id)))
             .toArray());
     Set<Integer> missingShards = new HashSet<>(removedShards);
     session
         .client
-        .queryAvailableWorkers(
-            session.workers.listReachableIds(),
-            new SegmentProtocol.ListParts(baseline.encodingId()))
+        .queryAllWorkers(new SegmentProtocol.ListSplits(baseline.encodingId()))
         .forEach((workerId, stored) -> {
           IntStream removedIds =
-              stored.partIds().stream().filter(missingShards::remove).mapToInt(index -> ~index);
-          partIdsByWorker.put(
+              stored.splitIds().stream().filter(missingShards::remove).mapToInt(index -> ~index);
+          splitIdsByWorker.put(
               workerId,
               IntStream.concat(
-                      Arrays.stream(partIdsByWorker.getOrDefault(workerId, new int[0])), removedIds)
+                      Arrays.stream(splitIdsByWorker.getOrDefault(workerId, new int[0])),
+                      removedIds)
                   .toArray());
         });
     if (!missingShards.isEmpty()) {
@@ -303,8 +300,8 @@ final class RowMatcher {
           "no reachable worker has the codes of %d of the %d rewritten or removed shards"
               .formatted(missingShards.size(), removedShards.size()));
     }
-    partIdsByWorker.values().removeIf(partIds -> partIds.length == 0);
-    return partIdsByWorker;
+    splitIdsByWorker.values().removeIf(splitIds -> splitIds.length == 0);
+    return splitIdsByWorker;
   }
 
   private void matchWave(Wave wave, boolean spread) {

@@ -26,7 +26,7 @@ record WitnessInheritor(
   /** Returns the table columns of each kind of digest among the inherited witnesses. */
   List<int[]> inheritWitnesses(RowChanges changes) {
     Baseline baseline = source.baseline();
-    String encodingId = session.table.getEncoding().id();
+    String encodingId = session.table.getDataId();
     List<WitnessRequests.DeletedRows> kinds = new ArrayList<>();
     for (int i = 0; i < baseline.digestColumnIndexes().size(); i++) {
       int[] columnIndexes = baseline.digestColumnIndexes().get(i);

@@ -17,7 +17,7 @@ public final class KeyRequests {
   private KeyRequests() {}
 
   /** Parts of one worker, and their new rows. */
-  public record Source(String encodingId, int[] partIds, NewRows newRows) {}
+  public record Source(String encodingId, int[] splitIds, NewRows newRows) {}
 
   /** Asks for the highest code of each column among the old rows, or -1 if there are none. */
   public record FindMaxOldCodes(JobTag tag, Source source, int[] columnIndexes)

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *     the other old rows; null to send all rows
  */
 public record NewRowScope(NewRows newRows, @Nullable KeyFilter keyFilter) {
-  public NewRowScope selectParts(int[] partIds) {
-    return new NewRowScope(newRows.selectParts(partIds), keyFilter);
+  public NewRowScope selectSplits(int[] splitIds) {
+    return new NewRowScope(newRows.selectSplits(splitIds), keyFilter);
   }
 }

@@ -1,6 +1,6 @@
 package dev.keymine.engine.incremental.protocol;
 
-import dev.keymine.engine.encoding.PartIds;
+import dev.keymine.engine.encoding.SplitIds;
 import dev.keymine.kernel.record.RecordLayout;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,7 +20,7 @@ public record NewRows(long[] bounds) {
   /** As a field of a record: the row's id. */
   public static final int ID_COLUMN = -3;
 
-  /** Throws if {@code shardIndex} is negative or the id of a segment; see {@link PartIds}. */
+  /** Throws if {@code shardIndex} is negative or the id of a segment; see {@link SplitIds}. */
   public static long createRowId(int shardIndex, long rowIndex) {
     return (Objects.checkIndex(shardIndex, Long.MAX_VALUE >>> ROW_INDEX_BITS) << ROW_INDEX_BITS)
         + Objects.checkIndex(rowIndex, 1L << ROW_INDEX_BITS);
@@ -34,9 +34,9 @@ public record NewRows(long[] bounds) {
     return rowId & ((1L << ROW_INDEX_BITS) - 1);
   }
 
-  /** Returns all rows of the shard of {@code partId}, whichever of its segments that part is. */
-  public static NewRows selectWholeShard(int partId) {
-    int shardIndex = PartIds.getShardIndex(partId);
+  /** Returns all rows of the shard of {@code splitId}, whichever of its segments that part is. */
+  public static NewRows selectWholeShard(int splitId) {
+    int shardIndex = SplitIds.getShardIndex(splitId);
     return new NewRows(
         new long[] {
           createRowId(shardIndex, 0), createRowId(shardIndex, (1L << ROW_INDEX_BITS) - 1)
@@ -56,11 +56,11 @@ public record NewRows(long[] bounds) {
     return rowCount;
   }
 
-  /** Returns the runs of the shards of {@code partIds}, which are all that their sender needs. */
-  public NewRows selectParts(int[] partIds) {
+  /** Returns the runs of the shards of {@code splitIds}, which are all that their sender needs. */
+  public NewRows selectSplits(int[] splitIds) {
     return new NewRows(
-        Arrays.stream(partIds)
-            .map(PartIds::getShardIndex)
+        Arrays.stream(splitIds)
+            .map(SplitIds::getShardIndex)
             .distinct()
             .sorted()
             .boxed()

@@ -88,7 +88,7 @@ final class FlaggedChunk implements EncodedShard {
   }
 
   Chunk toChunk() {
-    return new Chunk(source.partId(), this, 0);
+    return new Chunk(source.splitId(), this, 0);
   }
 
   @Override

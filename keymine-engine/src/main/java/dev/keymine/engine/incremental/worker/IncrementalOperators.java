@@ -51,7 +51,7 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
 
   private KeyLister createLister(JobTag tag, KeyRequests.Source source) {
     return new KeyLister(
-        shuffles.listChunks(tag, source.encodingId(), source.partIds()),
+        shuffles.listChunks(tag, source.encodingId(), source.splitIds()),
         source.newRows(),
         context.getCompute(tag));
   }
@@ -93,14 +93,14 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
   private SendRows.Receipt sendChangedShards(RowRequests.SendChangedShards changed) {
     SendRows request = changed.request();
     List<Chunk> flagged = new ArrayList<>();
-    for (int partId : request.shardIndexes()) {
-      boolean removed = partId < 0;
+    for (int splitId : request.shardIndexes()) {
+      boolean removed = splitId < 0;
       List<Chunk> chunks =
           shuffles.listChunks(
               request.tag(),
               removed ? changed.baselineEncodingId() : request.encodingId(),
-              new int[] {removed ? ~partId : partId});
-      NewRows newRows = removed ? NewRows.NONE : NewRows.selectWholeShard(partId);
+              new int[] {removed ? ~splitId : splitId});
+      NewRows newRows = removed ? NewRows.NONE : NewRows.selectWholeShard(splitId);
       FlaggedChunk.flagChunks(chunks, newRows).forEach(view -> flagged.add(view.toChunk()));
     }
     return shuffles.sendChunks(request, flagged);

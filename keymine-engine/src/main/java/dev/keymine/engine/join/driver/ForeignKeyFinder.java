@@ -5,10 +5,10 @@ import dev.keymine.api.join.ForeignKeySearch;
 import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.api.result.ForeignKeyReport;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FileLocator;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.Deadlines;
-import dev.keymine.engine.driver.FileLocator;
 import dev.keymine.engine.driver.ShapeCollector;
 import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.join.protocol.JoinKey;
@@ -137,7 +137,7 @@ public final class ForeignKeyFinder {
             .toList();
     List<List<SearchedColumn>> tuples = new ArrayList<>();
     for (int table = 0; table < tables.size(); table++) {
-      Deadlines.throwIfInterrupted();
+      Futures.throwIfInterrupted();
       int tableIndex = table;
       List<List<SearchedColumn>> found =
           TupleCandidates.listTuples(

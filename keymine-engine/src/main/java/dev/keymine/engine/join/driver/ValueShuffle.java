@@ -1,11 +1,10 @@
 package dev.keymine.engine.join.driver;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Failure;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FileLocator;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.FileLocator;
-import dev.keymine.engine.driver.SendQueue;
-import dev.keymine.engine.job.ShardLostException;
 import dev.keymine.engine.join.protocol.CombineValues;
 import dev.keymine.engine.join.protocol.FileReceipt;
 import dev.keymine.engine.join.protocol.JoinKey;
@@ -26,17 +25,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +51,7 @@ final class ValueShuffle {
   private final long scanId;
   private final List<TableSchema> schemas = new ArrayList<>();
   private final List<ValueScan.Source> sources = new ArrayList<>();
+
   private volatile List<CombineValues.Reply> receipts = List.of();
 
   /** The shards of the first of {@code tables} keep their indexes. */
@@ -105,18 +102,16 @@ final class ValueShuffle {
   /** The same; {@code getMaxReducerCount} is called after the files have been read. */
   void shuffleValues(IntSupplier getMaxReducerCount, Consumer<Wave> reduce) {
     Set<String> senderIds = ConcurrentHashMap.newKeySet();
-    Thread renewal = session.leases.startRenewing(senderIds);
-    try {
+    try (var _ = session.leases.startRenewing(senderIds)) {
       // After a fault, only the workers that have new shards or lost their records read files.
-      session.table.setExtension(located -> {
-        senderIds.addAll(located.shardWorkerIds());
+      files.setAssignmentListener(readerIds -> {
+        senderIds.addAll(readerIds);
         receipts =
             session.statistics.measureTime(
                 "scan_microseconds", () -> readFiles(scan -> new CombineValues(session.tag, scan)));
-        senderIds.addAll(session.table.holders.getShardIndexesByWorker().keySet());
-        return located;
+        senderIds.addAll(session.placement.getSplitsByWorker().keySet());
       });
-      session.table.awaitEncoding();
+      session.attempts.awaitSplits();
       double totalBytes = (double) sumReceipts(CombineValues.Reply::recordBytes);
       Shuffler shuffler = new Shuffler(session, () -> {});
       int reducerCount =
@@ -134,8 +129,7 @@ final class ValueShuffle {
               routing -> new SendValues(session.tag, createScan(routing.shardIndexes()), routing)),
           reduce);
     } finally {
-      session.table.setExtension(UnaryOperator.identity());
-      renewal.interrupt();
+      files.setAssignmentListener(_ -> {});
     }
   }
 
@@ -181,7 +175,7 @@ final class ValueShuffle {
 
   /** Sends the holders of all files a request, until all have answered. */
   <R extends FileReceipt> List<R> callFileHolders(Function<ValueScan, Request<R>> createRequest) {
-    return session.table.retryAttempt(() -> readFiles(createRequest));
+    return session.attempts.retryAttempt(() -> readFiles(createRequest));
   }
 
   private long sumReceipts(ToLongFunction<CombineValues.Reply> getCount) {
@@ -189,35 +183,25 @@ final class ValueShuffle {
   }
 
   private <R extends FileReceipt> List<R> readFiles(Function<ValueScan, Request<R>> createRequest) {
-    Queue<R> replies = new ConcurrentLinkedQueue<>();
-    session.stages.scanTable(
-        session.table.holders.getShardIndexesByWorker(),
-        SendQueue.Ticket.UNQUEUED,
-        (workerId, shardIndexes) -> {
-          R reply =
-              session
-                  .client
-                  .getTransport()
-                  .call(workerId, createRequest.apply(createScan(shardIndexes)));
-          reply.failures().forEach((shardIndex, cause) -> excludeCopy(shardIndex, workerId, cause));
-          if (!reply.failures().isEmpty()) {
-            throw new KeymineException(
-                ErrorCode.SHARD_UNAVAILABLE,
-                workerId + " cannot read its files: " + reply.failures().values());
-          }
-          return reply;
-        },
-        replies::add);
-    return List.copyOf(replies);
+    return session.stages.collectReceipts((workerId, shardIndexes) -> {
+      R reply = session.client.call(workerId, createRequest.apply(createScan(shardIndexes)));
+      reply.failures().forEach((shardIndex, cause) -> excludeCopy(shardIndex, workerId, cause));
+      if (!reply.failures().isEmpty()) {
+        throw new KeymineException(
+            ErrorCode.SHARD_UNAVAILABLE,
+            workerId + " cannot read its files: " + reply.failures().values());
+      }
+      return reply;
+    });
   }
 
   private void excludeCopy(int shardIndex, String workerId, String cause) {
     Shard shard = sources.get(shardIndex).shard();
-    if (files.excludeCopy(shardIndex, workerId) && !session.table.waitsForFile(shard)) {
+    if (files.excludeCopy(shardIndex, workerId) && !session.attempts.waitsForFile(shard)) {
       throw new KeymineException(
-          ErrorCode.SHARD_UNAVAILABLE,
+          Failure.ofLostShard(shard.id()),
           "Shard " + shard.id() + " has no readable copy: " + cause,
-          new ShardLostException(shard.id()));
+          null);
     }
   }
 

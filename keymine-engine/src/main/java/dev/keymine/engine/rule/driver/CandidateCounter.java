@@ -82,16 +82,16 @@ final class CandidateCounter {
 
   private void countLocally(List<CandidateCounts> candidates, double rowCount) {
     session.statistics.addCount("local_steps", 1);
-    int senderCount = session.table.holders.getShardIndexesByWorker().size();
+    int senderCount = session.placement.getSplitsByWorker().size();
     // Twice a worker's share of the limit refutes an item that is violated evenly.
     CountRemovals task =
         CandidateCounts.createTask(
             candidates, Math.min(limit, 2 * limit / senderCount), session.options.nullsDistinct());
     List<long[][]> replies =
-        session.table.callShardHolders(shardIndexes ->
+        session.stages.queryTable(shardIndexes ->
             new CountRemovals.OnShards(
                 session.tag,
-                session.table.getEncoding().id(),
+                session.table.getDataId(),
                 shardIndexes,
                 (long) Math.ceil(rowCount / senderCount),
                 task));

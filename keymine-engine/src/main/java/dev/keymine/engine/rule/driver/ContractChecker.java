@@ -170,9 +170,8 @@ final class ContractChecker {
 
   private List<FindRows.RowId> findRows(int[] columns, long[] codes) {
     List<FindRows.Reply> replies =
-        session.table.callShardHolders(shardIndexes ->
-            new FindRows(
-                session.tag, session.table.getEncoding().id(), shardIndexes, columns, codes));
+        session.stages.queryTable(shardIndexes ->
+            new FindRows(session.tag, session.table.getDataId(), shardIndexes, columns, codes));
     return replies.stream().flatMap(reply -> reply.rows().stream()).sorted(FILE_ORDER).toList();
   }
 }

@@ -43,15 +43,15 @@ final class GroupRowCollector {
   void collectRows(List<Group> groups, Consumer<GroupRow> consumer) {
     FindGroupRows.Groups requested = describeGroups(groups);
     long[] nextRowIndexes = new long[session.snapshot.shards().size()];
-    int activeCount = groups.isEmpty() ? 0 : session.table.holders.getShardIndexesByWorker().size();
+    int activeCount = groups.isEmpty() ? 0 : session.placement.getSplitsByWorker().size();
     while (activeCount > 0) {
       long replyBytes = Math.min(MAX_REPLY_BYTES, memoryBytes / PAGE_COPY_COUNT / activeCount);
       int rowLimit = (int) Math.max(1, replyBytes / Long.BYTES / requested.getRowLength());
       List<FindGroupRows.Reply> replies =
-          session.table.callShardHolders(shardIndexes ->
+          session.stages.queryTable(shardIndexes ->
               new FindGroupRows(
                   session.tag,
-                  session.table.getEncoding().id(),
+                  session.table.getDataId(),
                   shardIndexes,
                   Arrays.stream(shardIndexes).mapToLong(i -> nextRowIndexes[i]).toArray(),
                   requested,

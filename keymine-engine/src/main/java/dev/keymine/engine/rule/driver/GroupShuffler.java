@@ -101,7 +101,7 @@ final class GroupShuffler {
     return new ShuffleKey(
         columnIndexes,
         session.table.getCodeBits(columnIndexes),
-        session.context.config().hashBits(),
+        session.engineConfig.hashBits(),
         Hashes.mixBits(seedIndex + 1L));
   }
 

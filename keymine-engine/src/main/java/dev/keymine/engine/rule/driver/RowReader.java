@@ -3,11 +3,11 @@ package dev.keymine.engine.rule.driver;
 import dev.keymine.api.result.Explanation;
 import dev.keymine.api.result.ViolationFile;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Failure;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.ShardsUnreachableException;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.job.ShardLostException;
-import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.engine.snapshot.CountSkippedRows;
 import dev.keymine.engine.snapshot.ReadRow;
@@ -25,7 +25,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -70,30 +69,16 @@ final class RowReader {
   <T> void runReads(List<T> inputs, Consumer<T> read) {
     Set<Integer> pendingIndexes =
         new ConcurrentSkipListSet<>(IntStream.range(0, inputs.size()).boxed().toList());
-    Optional<KeymineException> changedFile =
-        session.table.retryAttempt(() -> {
-          try {
-            Futures.runForEach(
-                List.copyOf(pendingIndexes),
-                session.context.config().getCallConcurrency(),
-                index -> {
-                  read.accept(inputs.get(index));
-                  pendingIndexes.remove(index);
-                });
-            return Optional.empty();
-          } catch (KeymineException e) {
-            if (e.getCause() instanceof ShardsUnreachableException unreachable) {
-              throw unreachable;
-            }
-            if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
-              throw e;
-            }
-            return Optional.of(e);
-          }
-        });
-    if (changedFile.isPresent()) {
-      throw changedFile.get();
-    }
+    session.attempts.retryAttempt(() -> {
+      Futures.runForEach(
+          List.copyOf(pendingIndexes),
+          session.engineConfig.getCallConcurrency(),
+          index -> {
+            read.accept(inputs.get(index));
+            pendingIndexes.remove(index);
+          });
+      return pendingIndexes;
+    });
   }
 
   private void describeShardRows(
@@ -153,7 +138,7 @@ final class RowReader {
           CountSkippedRows.Result result =
               callFirstCopy(
                   shard,
-                  session.table.getEncoding().shardWorkerIds().get(shardIndex),
+                  session.source.getReaderId(shardIndex),
                   file -> new CountSkippedRows(session.tag, file, schema, shard.checksum()));
           skippedRowCounts.put(shardIndex, result.skippedRowCount());
         });
@@ -197,7 +182,7 @@ final class RowReader {
     Shard shard = session.snapshot.shards().get(shardIndex);
     return callFirstCopy(
         shard,
-        session.table.getEncoding().shardWorkerIds().get(shardIndex),
+        session.source.getReaderId(shardIndex),
         file ->
             new ReadRow(
                 session.tag,
@@ -211,8 +196,8 @@ final class RowReader {
 
   /**
    * Returns the reply for the first copy of {@code shard} that is reachable and unchanged. Without
-   * one it throws {@code SHARD_UNAVAILABLE}, caused by a {@link ShardsUnreachableException} if the
-   * job should be held, and otherwise by a {@link ShardLostException}.
+   * one it throws {@link ShardsUnreachableException} if the job should be held, and otherwise a
+   * failure that names the lost shard.
    *
    * @param holderId the worker that has the shard's codes
    */
@@ -221,13 +206,11 @@ final class RowReader {
     List<ShardLocation> locations =
         shard.file() == null ? shard.locations() : shard.withWorkers(List.of(holderId)).locations();
     List<String> failures = new ArrayList<>();
-    boolean mayReturn = session.table.waitsForFile(shard);
+    boolean mayReturn = session.attempts.waitsForFile(shard);
     for (ShardLocation location : locations) {
       try {
-        return session
-            .client
-            .getTransport()
-            .call(location.workerId(), createRequest.apply(shard.getFileAt(location.path())));
+        return session.client.call(
+            location.workerId(), createRequest.apply(shard.getFileAt(location.path())));
       } catch (KeymineException e) {
         if (e.getCode() != ErrorCode.UNAVAILABLE && e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
           throw e;
@@ -236,11 +219,11 @@ final class RowReader {
         mayReturn |= e.getCode() == ErrorCode.UNAVAILABLE;
       }
     }
-    throw new KeymineException(
-        ErrorCode.SHARD_UNAVAILABLE,
-        "Shard " + shard.id() + " has no readable copy: " + failures,
-        mayReturn
-            ? new ShardsUnreachableException(List.of(shard.id()))
-            : new ShardLostException(shard.id()));
+    throw mayReturn
+        ? new ShardsUnreachableException(List.of(shard.id()))
+        : new KeymineException(
+            Failure.ofLostShard(shard.id()),
+            "Shard " + shard.id() + " has no readable copy: " + failures,
+            null);
   }
 }

@@ -152,7 +152,7 @@ final class RuleCounter {
   /** Its seed differs from those of {@link GroupShuffler}, whose buckets must be independent. */
   private ShuffleKey createFingerprint(int[] lhs) {
     int[] codeBits = session.table.getCodeBits(lhs);
-    int bits = Math.min(Arrays.stream(codeBits).sum(), session.context.config().hashBits());
+    int bits = Math.min(Arrays.stream(codeBits).sum(), session.engineConfig.hashBits());
     return new ShuffleKey(lhs, codeBits, bits, Hashes.mixBits(-1));
   }
 

@@ -12,9 +12,9 @@ import dev.keymine.api.result.Explanation;
 import dev.keymine.api.result.RuleReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FileLocator;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
-import dev.keymine.engine.driver.FileLocator;
 import dev.keymine.engine.driver.JobDriver;
 import dev.keymine.engine.driver.JobKind;
 import dev.keymine.engine.driver.LegacyStructs;
@@ -191,7 +191,7 @@ public final class RuleJob implements JobKind<RuleOutcome> {
         remainingMillis == 0 ? NO_TIMEOUT : Duration.ofMillis(remainingMillis),
         () -> {
           session.phases.startPhase("encode");
-          session.table.awaitEncoding();
+          session.attempts.awaitSplits();
           LegacyStructs.checkStructNames(session);
           session.phases.startPhase(phase);
           result.set(session.table.runOnOneEncoding(work));

@@ -3,10 +3,8 @@ package dev.keymine.engine.rule.driver;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.Rule;
 import dev.keymine.api.RuleSettings;
-import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.Encoding;
-import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.rule.protocol.Candidate;
 import dev.keymine.engine.scope.AddScopes;
 import dev.keymine.engine.scope.EvaluateConditions;
@@ -169,12 +167,11 @@ final class RulePlan {
   }
 
   private List<long[]> sendScopes(String encodingId) {
-    Map<String, int[]> shardIndexesByWorker = session.table.holders.getShardIndexesByWorker();
+    Map<String, int[]> shardIndexesByWorker = session.placement.getSplitsByWorker();
     List<String> workerIds = List.copyOf(shardIndexesByWorker.keySet());
     RowOrder order = new RowOrder(session.snapshot);
     // A worker that finishes early must retain its masks while the others read their files.
-    Thread renewal = session.leases.startRenewing(workerIds);
-    try {
+    try (var _ = session.leases.startRenewing(workerIds)) {
       Function<String, AddScopes> createRequest =
           workerId ->
               new AddScopes(
@@ -197,34 +194,22 @@ final class RulePlan {
           }
         }
       }
-    } finally {
-      renewal.interrupt();
     }
   }
 
   /** Evaluates the conditions on any intact copy, for the worker that has the shard's codes. */
   private void sendMasksOfReplica(String encodingId, String holderId, AddScopes.Source source) {
-    EvaluateConditions.Reply evaluated;
-    try {
-      evaluated =
-          new RowReader(session)
-              .callFirstCopy(
-                  session.snapshot.shards().get(source.shardIndex()),
-                  holderId,
-                  file ->
-                      new EvaluateConditions(session.tag, schema, source.withFile(file), scopes));
-    } catch (KeymineException e) {
-      if (e.getCause() instanceof ShardsUnreachableException unreachable) {
-        throw unreachable;
-      }
-      throw e;
-    }
+    EvaluateConditions.Reply evaluated =
+        new RowReader(session)
+            .callFirstCopy(
+                session.snapshot.shards().get(source.shardIndex()),
+                holderId,
+                file -> new EvaluateConditions(session.tag, schema, source.withFile(file), scopes));
+
     List<AddScopes.Source> sources = List.of(source.withMasks(evaluated.masks()));
     var _ =
-        session
-            .client
-            .getTransport()
-            .call(holderId, new AddScopes(session.tag, encodingId, schema, sources, scopes));
+        session.client.call(
+            holderId, new AddScopes(session.tag, encodingId, schema, sources, scopes));
   }
 
   private AddScopes.Source describeShard(int shardIndex, String workerId, RowOrder order) {

@@ -151,11 +151,19 @@ final class ValueJoiner implements AutoCloseable {
   /** The encoding knows the size of the values, but not of the columns that it omits. */
   private long estimateRowBytes() {
     long fileBytes = session.snapshot.shards().stream().mapToLong(Shard::sizeBytes).sum();
-    List<Encoding.Column> columns = session.table.getEncoding().columns();
+    Encoding encoding = session.table.findEncoding();
     long valueBytes =
         Math.max(
-            Arrays.stream(columnIndexes).mapToLong(i -> columns.get(i).valueBytes()).sum(),
-            ASSUMED_COMPRESSION_RATIO * fileBytes / columns.size() * columnIndexes.length);
+            encoding == null
+                ? 0
+                : Arrays.stream(columnIndexes)
+                    .mapToLong(i -> encoding.columns().get(i).valueBytes())
+                    .sum(),
+            ASSUMED_COMPRESSION_RATIO
+                * fileBytes
+                / (encoding == null ? session.snapshot.schema().columns() : encoding.columns())
+                    .size()
+                * columnIndexes.length);
     return valueBytes / Math.max(1, session.rowCount)
         + (long) (Integer.BYTES + Long.BYTES) * columnIndexes.length;
   }

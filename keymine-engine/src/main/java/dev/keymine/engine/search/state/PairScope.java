@@ -157,7 +157,7 @@ public final class PairScope {
 
   /** The driver sends no more than any worker would in the shuffle, whatever the cluster's size. */
   private NewKeyClient.KeyBudget createBudget(ShuffleCost shuffle) {
-    double senderBytes = shuffle.sizeBytes / session.table.holders.getShardIndexesByWorker().size();
+    double senderBytes = shuffle.sizeBytes / session.placement.getSplitsByWorker().size();
     return new NewKeyClient.KeyBudget(
         shuffle.key,
         session.config.forcesNewRowChecks()
@@ -176,7 +176,7 @@ public final class PairScope {
             (Arrays.stream(sampledKeys).filter(filter::mayContain).count() + 1.0)
                     / (sampledKeys.length + 1)
                 + (double) newRowCount / session.rowCount);
-    Set<String> senderIds = session.table.holders.getShardIndexesByWorker().keySet();
+    Set<String> senderIds = session.placement.getSplitsByWorker().keySet();
     if (rowShare + filter.getSizeBytes() * senderIds.size() / shuffle.sizeBytes
             > FILTERED_BYTES_SHARE
         && !session.config.forcesNewRowChecks()) {

@@ -1,9 +1,9 @@
 package dev.keymine.engine.search.state;
 
+import dev.keymine.common.Futures;
 import dev.keymine.engine.cover.CoverCompactor;
 import dev.keymine.engine.cover.CoverReader;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.result.ResultBuilder;
 import dev.keymine.kernel.record.Witnesses;
@@ -227,7 +227,7 @@ public final class SearchState {
     return canUnpackCover()
         || (countUnpackedCapacity() >= reader.getMaxSelectionCount()
             && cover.getContents().getPackedSets().countBytes() <= PACKED_MEMORY_SHARE * memoryBytes
-            && ResultBuilder.fitsPool(cover, session.context.config().memoryBytes()));
+            && ResultBuilder.fitsPool(cover, session.engineConfig.memoryBytes()));
   }
 
   /** Removes nearly all redundant sets from the cover. Thread-safe. */
@@ -320,7 +320,7 @@ public final class SearchState {
    * stops once it has the whole RHS.
    */
   public ColumnSet deriveColumns(Item candidate, ClosureIndex verified, List<Item> decided) {
-    Deadlines.throwIfInterrupted();
+    Futures.throwIfInterrupted();
     int lhsSize = candidate.lhs().size();
     ColumnSet closure = candidate.lhs();
     ColumnSet previous;

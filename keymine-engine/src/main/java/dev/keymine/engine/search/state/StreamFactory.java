@@ -30,7 +30,7 @@ public final class StreamFactory {
 
   /** Returns a key that only routes rows. */
   public ShuffleKey createRouteKey(ColumnSet columns) {
-    return createKey(columns, session.context.config().hashBits(), false);
+    return createKey(columns, session.engineConfig.hashBits(), false);
   }
 
   /** Returns a key that is sent: the codes if they are short or {@code exact}, or else a hash. */
@@ -38,7 +38,7 @@ public final class StreamFactory {
     int pairCountBits = 2 * (Long.SIZE - Long.numberOfLeadingZeros(session.rowCount)) - 1;
     int bits = exact ? Long.SIZE : pairCountBits + FINGERPRINT_MARGIN_BITS;
     return createKey(
-        columns, Math.min(bits, session.context.config().hashBits()), exact || columns.size() == 1);
+        columns, Math.min(bits, session.engineConfig.hashBits()), exact || columns.size() == 1);
   }
 
   public RecordLayout createLayout(ColumnSet columns) {

@@ -45,14 +45,13 @@ public final class WitnessSink {
 
   WitnessPage.Target getTarget() {
     return new WitnessPage.Target(
-        baselines.getKey(), session.table.getEncoding().id(), getDigestColumnIndexes(), mapping);
+        baselines.getKey(), session.table.getDataId(), getDigestColumnIndexes(), mapping);
   }
 
   /** Stores witnesses that the driver has found on its own worker. */
   void addWitnesses(Witnesses witnesses) {
     if (witnesses.size() > 0) {
-      baselines.writePages(
-          session.context.config().workerId(), getTarget().createRequest(witnesses));
+      baselines.writePages(session.driverId, getTarget().createRequest(witnesses));
     }
   }
 }

@@ -9,7 +9,6 @@ import dev.keymine.engine.shuffle.protocol.OpenExchange;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.rpc.RelayGrid;
-import dev.keymine.rpc.Request;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -35,27 +34,27 @@ record ExchangeClient(ClusterSession session) {
       Function<String, SendRows.@Nullable Relays> relaysBySender = planRelays(reducerIds);
       ReceiptTotals totals = new ReceiptTotals(streams.size(), reducerIds.size());
       BiFunction<String, int[], SendRows.Receipt> send =
-          (senderId, partIds) ->
-              callSender(
+          (senderId, splitIds) ->
+              session.client.callForwardingWorker(
                   senderId,
                   plan.wrapRequest()
                       .apply(
                           new SendRows(
                               session.tag,
                               lease.waveId,
-                              session.table.getEncoding().id(),
-                              partIds,
+                              session.source.getDataId(),
+                              splitIds,
                               streams,
                               assignment.reducerByBucket(),
                               reducerIds,
                               relaysBySender.apply(senderId))));
-      if (plan.locateParts() == null) {
+      if (plan.locateSplits() == null) {
         session.stages.scanTable(
-            session.table.holders.getShardIndexesByWorker(), ticket, send, totals::addReceipt);
+            session.placement.getSplitsByWorker(), ticket, send, totals::addReceipt);
       } else {
         Futures.runForEach(
-            List.copyOf(plan.locateParts().get().entrySet()),
-            session.context.config().getCallConcurrency(),
+            List.copyOf(plan.locateSplits().get().entrySet()),
+            session.engineConfig.getCallConcurrency(),
             parts -> totals.addReceipt(send.apply(parts.getKey(), parts.getValue())));
       }
       Delivery delivery = totals.createDelivery(lease, reducerIds);
@@ -72,14 +71,6 @@ record ExchangeClient(ClusterSession session) {
       lease.close();
       throw e;
     }
-  }
-
-  private SendRows.Receipt callSender(String senderId, Request<SendRows.Receipt> request) {
-    SendRows.Receipt receipt = session.client.getTransport().call(senderId, request);
-    if (receipt.failedReducerId() != null) {
-      throw session.workers.excludeReducer(receipt.failedReducerId());
-    }
-    return receipt;
   }
 
   /** Returns each sender's relays. */

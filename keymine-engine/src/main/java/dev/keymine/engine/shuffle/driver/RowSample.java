@@ -129,9 +129,9 @@ public final class RowSample implements CodeSource {
       ClusterSession session, int[] columnIndexes, long targetRowCount) {
     double rate = (double) Math.max(1, targetRowCount) / session.rowCount;
     List<SampleRows.Reply> replies =
-        session.table.callShardHolders(shardIndexes ->
+        session.stages.queryTable(shardIndexes ->
             new SampleRows(
-                session.tag, session.table.getEncoding().id(), shardIndexes, columnIndexes, rate));
+                session.tag, session.table.getDataId(), shardIndexes, columnIndexes, rate));
     // The order of the rows must not depend on which worker holds a shard.
     List<SampleRows.ChunkSample> chunks = new ArrayList<>();
     replies.forEach(reply -> chunks.addAll(reply.chunks()));
@@ -331,7 +331,7 @@ public final class RowSample implements CodeSource {
     double scale = (double) session.rowCount / Math.max(1, rowCount);
     if (tuples != null) {
       // Every sender keeps its own rows of each tuple.
-      int senderCount = session.table.holders.getShardIndexesByWorker().size();
+      int senderCount = session.placement.getSplitsByWorker().size();
       int keptCount = (int) Math.ceil(FrequentTuples.KEPT_ROW_COUNT * senderCount / scale);
       tuples.flagSurplusRows(this, tuples.createCounts(), keptCount, keys, excluded);
     }

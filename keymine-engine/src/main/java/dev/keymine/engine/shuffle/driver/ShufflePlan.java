@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The rows of one shuffle: those of every bucket whose estimated size is positive.
  *
  * @param wrapRequest returns a sender's request, for streams that are not simply all rows' codes
- * @param locateParts returns the part ids by sender for each delivery, whose rows the caller must
+ * @param locateSplits returns the part ids by sender for each delivery, whose rows the caller must
  *     account for; null for the whole table
  */
 public record ShufflePlan(
@@ -23,7 +23,7 @@ public record ShufflePlan(
     double[] bucketBytes,
     int reducerCount,
     Function<SendRows, Request<SendRows.Receipt>> wrapRequest,
-    @Nullable Supplier<Map<String, int[]>> locateParts) {
+    @Nullable Supplier<Map<String, int[]>> locateSplits) {
   /** Plans a shuffle of codes. */
   public ShufflePlan(List<StreamPlan> streams, double[] bucketBytes, int reducerCount) {
     this(streams, bucketBytes, reducerCount, request -> request);
@@ -53,6 +53,6 @@ public record ShufflePlan(
   public ShufflePlan selectBuckets(IntPredicate filter) {
     double[] selectedBytes = new double[bucketBytes.length];
     Arrays.setAll(selectedBytes, bucket -> filter.test(bucket) ? bucketBytes[bucket] : 0);
-    return new ShufflePlan(streams, selectedBytes, reducerCount, wrapRequest, locateParts);
+    return new ShufflePlan(streams, selectedBytes, reducerCount, wrapRequest, locateSplits);
   }
 }

@@ -207,10 +207,10 @@ public final class Shuffler {
     RecordLayout layout =
         RecordLayout.create(0, columnIndexes, session.table.getCodeBits(columnIndexes));
     double tableBytes = session.rowCount * layout.getPlannedBytes();
-    String ownId = session.context.config().workerId();
+    String ownId = session.driverId;
     if (session.options.reducerCount() > 0
         || tableBytes > Math.min(MAX_RETAINED_BYTES, getWaveCapacityBytes() / 4)
-        || session.table.holders.getShardIndexesByWorker().keySet().equals(Set.of(ownId))) {
+        || session.placement.getSplitsByWorker().keySet().equals(Set.of(ownId))) {
       return;
     }
     StreamPlan stream =
@@ -223,10 +223,10 @@ public final class Shuffler {
           wave.callAllReducers(reducer ->
               new RetainRows(
                   session.tag,
-                  session.table.getEncoding().id(),
+                  session.table.getDataId(),
                   reducer.getInput(0),
                   reducer.getRecordCount(0)));
-          session.table.holders.assignRetainedRows(wave.getReducerInput(0).getWorkerId());
+          session.placement.assignRetainedRows(wave.getReducerInput(0).getWorkerId());
         });
     session.statistics.addCount("retained_tables", 1);
   }
@@ -293,7 +293,7 @@ public final class Shuffler {
   /** Returns the workers from which {@code count} reducers are chosen. Thread-safe. */
   private List<String> listReducerPool(int count) {
     List<String> ids = new ArrayList<>(session.workers.listReducerIds());
-    Collections.rotate(ids, -Math.max(0, ids.indexOf(session.context.config().workerId())));
+    Collections.rotate(ids, -Math.max(0, ids.indexOf(session.driverId)));
     if (reducesLocally) {
       return List.of(ids.getFirst());
     }

@@ -180,10 +180,8 @@ public final class Wave implements AutoCloseable {
     List<String> workerIds = inputs.stream().map(ReducerInput::getWorkerId).toList();
     BiFunction<Integer, ReducerInput, R> call =
         (i, input) ->
-            session
-                .client
-                .getTransport()
-                .call(input.getWorkerId(), createRequest.apply(reducerIndexes.get(i), input));
+            session.client.call(
+                input.getWorkerId(), createRequest.apply(reducerIndexes.get(i), input));
     List<R> replies = new ArrayList<>();
     for (StageRunner.TimedReply<R> timed :
         session.stages.runReducers(
@@ -325,7 +323,7 @@ public final class Wave implements AutoCloseable {
         throw failure;
       }
       try {
-        session.table.reassignLostRows();
+        session.attempts.reassignLostSplits();
         // The slots lose the reducer together, and one worker could not hold all their rows.
         Collections.rotate(otherIds, slotIndex);
         double bytes = assignment.reducerBytes()[reducerIndex];

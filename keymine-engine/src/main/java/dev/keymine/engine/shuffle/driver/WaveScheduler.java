@@ -46,7 +46,7 @@ final class WaveScheduler<P> {
       for (int waveIndex = 0; !isFinished.test(unfinished); waveIndex++) {
         session.statistics.addCount("later_waves", Math.min(waveIndex, 1));
         saveProgress.run();
-        unfinished = session.table.retryAttempt(() -> finishOldestWave(isFinished));
+        unfinished = session.attempts.retryAttempt(() -> finishOldestWave(isFinished));
       }
     } finally {
       closeWaves();

@@ -6,9 +6,7 @@ import dev.keymine.rpc.Request;
 
 /**
  * Makes a reducer keep the records of a stream until the job ends. {@link SendRows} and {@link
- * SampleRows} then read them as the shard {@link #SHARD_INDEX}.
+ * SampleRows} then read them as the split {@code SplitIds.RETAINED_ROWS}.
  */
 public record RetainRows(JobTag tag, String encodingId, StreamInput input, long recordCount)
-    implements Request<Acknowledgement> {
-  public static final int SHARD_INDEX = -1;
-}
+    implements Request<Acknowledgement> {}

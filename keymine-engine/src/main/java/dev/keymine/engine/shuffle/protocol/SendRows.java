@@ -10,7 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a worker send the rows of its shards to the reducers.
+ * Makes a worker send the rows of its shards to the reducers. A failure names the reducer or relay
+ * that did not answer, if any.
  *
  * @param reducerByBucket indexes into {@code reducerIds}, or -1 for buckets outside the wave
  * @param relays null to send each block directly to its reducer
@@ -32,13 +33,8 @@ public record SendRows(
    * What one execution did. Only the blocks of an attempt whose receipt the driver holds count.
    *
    * @param receiveNanos by reducer, the execution's time less the stalls that other reducers caused
-   * @param failedReducerId a reducer or relay that did not answer, which voids the attempt; or null
    */
-  public record Receipt(
-      long attemptId,
-      List<StreamReceipt> streams,
-      long[] receiveNanos,
-      @Nullable String failedReducerId)
+  public record Receipt(long attemptId, List<StreamReceipt> streams, long[] receiveNanos)
       implements ScanReceipt {
     /** Returns this receipt with {@code rowCount} more rows that no stream has sent. */
     public Receipt addSkippedRows(long rowCount) {
@@ -52,8 +48,7 @@ public record SendRows(
                       stream.nullRowCount,
                       stream.truncated))
               .toList(),
-          receiveNanos,
-          failedReducerId);
+          receiveNanos);
     }
 
     /** Throws {@code STATE_LOST} unless all streams account for the same number of rows. */

@@ -2,7 +2,6 @@ package dev.keymine.engine.shuffle.worker;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
-import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.protocol.SendRows;
@@ -11,7 +10,6 @@ import dev.keymine.rpc.ByteSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -54,7 +52,7 @@ public record BatchSender(WorkerContext context, SendRows request) {
     }
     AtomicInteger nextIndex = new AtomicInteger();
     AtomicLongArray sentBytes = new AtomicLongArray(reducerCount);
-    String failedReducerId = null;
+
     try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
       memory.reserve(windows.size() * (IN_FLIGHT_BATCH_COUNT + 1L) * flushBytes);
       Futures.runForEach(
@@ -72,13 +70,6 @@ public record BatchSender(WorkerContext context, SendRows request) {
             }
             window.flushBatches();
           });
-    } catch (KeymineException e) {
-      failedReducerId =
-          windows.stream()
-              .map(window -> window.failedReducerId)
-              .filter(Objects::nonNull)
-              .findFirst()
-              .orElseThrow(() -> e);
     }
     long[] byteCounts = IntStream.range(0, reducerCount).mapToLong(sentBytes::get).toArray();
     // A receipt accounts for the sum of its records and its skipped rows.
@@ -86,7 +77,6 @@ public record BatchSender(WorkerContext context, SendRows request) {
     return new SendRows.Receipt(
         attemptId,
         List.of(new SendRows.StreamReceipt(byteCounts, skippedCount, 0, false)),
-        new long[reducerCount],
-        failedReducerId);
+        new long[reducerCount]);
   }
 }

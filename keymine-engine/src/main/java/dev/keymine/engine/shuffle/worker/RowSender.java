@@ -2,7 +2,6 @@ package dev.keymine.engine.shuffle.worker;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
-import dev.keymine.common.KeymineException;
 import dev.keymine.common.Memory;
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.runtime.WorkerContext;
@@ -155,7 +154,7 @@ final class RowSender {
     for (int threadIndex = 0; threadIndex < senderThreadCount; threadIndex++) {
       windows.add(new SendWindow(context.transport(), request, attemptId, flushBytes, windowBytes));
     }
-    String failedReducerId = null;
+
     long startNanos = System.nanoTime();
     memory.reserve(reservedBytes);
     try {
@@ -163,13 +162,6 @@ final class RowSender {
           IntStream.range(0, senderThreadCount).boxed().toList(),
           senderThreadCount,
           threadIndex -> runSenderThread(threadIndex, windows.get(threadIndex)));
-    } catch (KeymineException e) {
-      for (SendWindow window : windows) {
-        failedReducerId = failedReducerId == null ? window.failedReducerId : failedReducerId;
-      }
-      if (failedReducerId == null) {
-        throw e;
-      }
     } finally {
       memory.release(reservedBytes);
     }
@@ -178,10 +170,7 @@ final class RowSender {
       receipts.add(stream.createReceipt());
     }
     return new SendRows.Receipt(
-        attemptId,
-        receipts,
-        estimateReceiveNanos(windows, System.nanoTime() - startNanos),
-        failedReducerId);
+        attemptId, receipts, estimateReceiveNanos(windows, System.nanoTime() - startNanos));
   }
 
   private long getShareBytes() {

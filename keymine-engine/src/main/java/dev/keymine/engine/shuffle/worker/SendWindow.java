@@ -1,6 +1,5 @@
 package dev.keymine.engine.shuffle.worker;
 
-import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.shuffle.protocol.PushBlock;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one thread of a {@link RowSender} that are packed or in the network. They leave in
@@ -38,9 +36,6 @@ final class SendWindow {
 
   /** By reducer, how long the window was full after half of a batch had been acknowledged. */
   final long[] stallNanos;
-
-  /** A reducer or relay that did not answer. */
-  @Nullable String failedReducerId;
 
   /** A batch of one stream, by reducer. */
   private record PackedBatch(int sequence, int streamIndex, ByteSlice[] slices) {}
@@ -178,20 +173,10 @@ final class SendWindow {
   }
 
   private void awaitCall(Call call) {
-    Object reply;
     try {
-      reply = Futures.await(call.reply);
+      Futures.await(call.reply);
     } catch (KeymineException e) {
-      if (e.getCode() == ErrorCode.UNAVAILABLE) {
-        failedReducerId = call.workerId;
-      }
-      throw e;
-    }
-    if (reply instanceof RelayBlocks.Reply relayed && relayed.failedReducerId() != null) {
-      failedReducerId = relayed.failedReducerId();
-      throw new KeymineException(
-          ErrorCode.UNAVAILABLE,
-          "Reducer " + failedReducerId + " did not answer relay " + call.workerId);
+      throw e.attributeToPeer(call.workerId);
     }
   }
 }

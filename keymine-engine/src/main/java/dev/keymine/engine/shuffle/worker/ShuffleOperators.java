@@ -1,6 +1,7 @@
 package dev.keymine.engine.shuffle.worker;
 
 import dev.keymine.engine.encoding.Chunk;
+import dev.keymine.engine.encoding.SplitIds;
 import dev.keymine.engine.encoding.worker.EncodingOperators;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.WorkerContext;
@@ -36,7 +37,8 @@ public final class ShuffleOperators {
     router.register(SendRows.class, this::sendRows);
     router.register(PushBlock.class, this::receiveBlock);
     Relay relay = new Relay(context.transport());
-    router.register(RelayBlocks.class, request -> request.forwardBlocks(relay));
+    router.register(
+        RelayBlocks.class, request -> relay.forwardAll(request.reducerIds(), request.blocks()));
     router.register(
         ReadReduceTime.class,
         request -> getExchange(context, request.tag(), request.exchangeId()).getReduceNanos());
@@ -114,7 +116,7 @@ public final class ShuffleOperators {
     return Chunk.listChunks(
         shardIndexes,
         shardIndex ->
-            shardIndex == RetainRows.SHARD_INDEX
+            shardIndex == SplitIds.RETAINED_ROWS
                 ? context.jobs().get(tag, createRetainedKey(encodingId), RetainedShard.class)
                 : scopes.getShard(tag, encodingId, shardIndex));
   }

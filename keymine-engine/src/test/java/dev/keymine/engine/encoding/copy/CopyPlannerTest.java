@@ -3,7 +3,7 @@ package dev.keymine.engine.encoding.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.encoding.SegmentLayout;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.HashMap;
@@ -23,42 +23,42 @@ class CopyPlannerTest {
 
   @Test
   void acceptsTwoCopiesOnTheOnlyHost() {
-    PartInventory inventory = createInventory(Map.of("a2", List.of()));
+    SplitInventory inventory = createInventory(Map.of("a2", List.of()));
     assertThat(inventory.countRedundantRows()).isEqualTo(ROW_COUNT);
     assertThat(planCopies(inventory)).isEmpty();
   }
 
   @Test
   void copiesAgainOnceThereIsASecondHost() {
-    PartInventory inventory = createInventory(Map.of("a2", List.of(), "b0", List.of()));
+    SplitInventory inventory = createInventory(Map.of("a2", List.of(), "b0", List.of()));
     assertThat(inventory.countRedundantRows()).isZero();
     assertThat(planCopies(inventory))
         .hasSameSizeAs(SEGMENT_IDS)
         .allMatch(copy -> copy.route().targetId().equals("b0"));
 
-    PartInventory copied = createInventory(Map.of("a2", List.of(), "b0", SEGMENT_IDS));
+    SplitInventory copied = createInventory(Map.of("a2", List.of(), "b0", SEGMENT_IDS));
     assertThat(copied.countRedundantRows()).isEqualTo(ROW_COUNT);
     assertThat(planCopies(copied)).isEmpty();
   }
 
   @Test
   void makesNoThirdCopyOnOneHostWhileTheOtherHostRefusesCopies() {
-    PartInventory inventory = createInventory(Map.of("a2", List.of(), "b0", List.of()));
+    SplitInventory inventory = createInventory(Map.of("a2", List.of(), "b0", List.of()));
     assertThat(
             new CopyPlanner(inventory)
                 .planCopies(route -> !route.targetId().equals("b0"), (_, _) -> 0))
         .isEmpty();
   }
 
-  private static List<CopyPlanner.Copy> planCopies(PartInventory inventory) {
+  private static List<CopyPlanner.Copy> planCopies(SplitInventory inventory) {
     return new CopyPlanner(inventory).planCopies(_ -> true, (_, _) -> 0);
   }
 
-  private static PartInventory createInventory(Map<String, List<Integer>> otherPartIds) {
-    Map<String, StoredParts> parts = new HashMap<>();
-    parts.put("a0", new StoredParts("encoding", List.of(0)));
-    parts.put("a1", new StoredParts("encoding", SEGMENT_IDS));
-    otherPartIds.forEach((id, partIds) -> parts.put(id, new StoredParts("encoding", partIds)));
-    return new PartInventory(LAYOUT, parts, workerId -> workerId.substring(0, 1));
+  private static SplitInventory createInventory(Map<String, List<Integer>> otherSplitIds) {
+    Map<String, StoredSplits> parts = new HashMap<>();
+    parts.put("a0", new StoredSplits("encoding", List.of(0)));
+    parts.put("a1", new StoredSplits("encoding", SEGMENT_IDS));
+    otherSplitIds.forEach((id, splitIds) -> parts.put(id, new StoredSplits("encoding", splitIds)));
+    return new SplitInventory(LAYOUT, parts, workerId -> workerId.substring(0, 1));
   }
 }

@@ -3,11 +3,11 @@ package dev.keymine.engine.encoding.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keymine.engine.cluster.ShardsUnreachableException;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.worker.TestCluster.Settings;
-import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -80,14 +80,14 @@ public final class FingerprintShuffler {
             ESTIMATE_MARGIN * estimate.distinctCount());
     // Rare values are not in the sample.
     double rareKeyCount = (double) session.rowCount / (estimate.sampleRowCount() + 1);
-    double senderRowCount = (double) session.table.holders.getMaxRowCount();
+    double senderRowCount = (double) session.placement.getMaxRowCount();
     double senderKeyCount = Math.min(senderRowCount, keyCount);
     double bufferedCount =
         keyCount <= ESTIMATE_MARGIN * MERGED_KEY_COUNT
             ? Math.max(senderKeyCount, senderRowCount / 8)
             : senderRowCount;
     RecordLayout layout = RecordLayout.create(key.bits(), rhsColumnIndexes, codeBits);
-    int senderCount = session.table.holders.getShardIndexesByWorker().size();
+    int senderCount = session.placement.getSplitsByWorker().size();
     double memoryBytes =
         bufferedCount * layout.getWordCount() * Long.BYTES
             + (senderCount == 1 ? 0 : senderKeyCount * layout.getByteCount());
@@ -136,7 +136,7 @@ public final class FingerprintShuffler {
         Math.min(
             (double) CONFLICT_COPY_COUNT * session.config.maxConflictCount(),
             2.0 * session.rowCount);
-    double batchBytes = BATCH_MEMORY_SHARE * session.context.config().memoryBytes();
+    double batchBytes = BATCH_MEMORY_SHARE * session.engineConfig.memoryBytes();
     return (int) Math.max(1, batchBytes / (Long.BYTES * (keyCount + 1)));
   }
 

@@ -78,9 +78,7 @@ public final class FingerprintValidator {
     SampleEvidence.Summary summary = evidence.summarizeLhs(item.lhs());
     double rowCount = (double) session.rowCount;
     double recordCount =
-        Math.min(
-            rowCount,
-            summary.distinctCount() * session.table.holders.getShardIndexesByWorker().size());
+        Math.min(rowCount, summary.distinctCount() * session.placement.getSplitsByWorker().size());
     int rhsBytes = item.isKey() ? 0 : streams.createLayout(item.rhs()).getByteCount();
     return new Check(
         item,

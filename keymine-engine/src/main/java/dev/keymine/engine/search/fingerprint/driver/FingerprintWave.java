@@ -83,13 +83,13 @@ final class FingerprintWave {
   /** Runs the wave, and returns it. */
   FingerprintWave checkRanges() {
     long startNanos = System.nanoTime();
-    Map<String, int[]> partIdsByWorker = session.table.holders.getShardIndexesByWorker();
+    Map<String, int[]> splitIdsByWorker = session.placement.getSplitsByWorker();
     try (JobLeases.WaveLease lease =
         session.leases.openWave(id -> new ReleaseFingerprints(session.tag, id))) {
-      List<CheckFingerprints.Sender> senders = sortRecords(lease, partIdsByWorker);
+      List<CheckFingerprints.Sender> senders = sortRecords(lease, splitIdsByWorker);
       long sortedNanos = System.nanoTime();
-      if (partIdsByWorker.size() > 1) {
-        compareRecords(lease.waveId, senders, partIdsByWorker.keySet());
+      if (splitIdsByWorker.size() > 1) {
+        compareRecords(lease.waveId, senders, splitIdsByWorker.keySet());
       }
       logWave(startNanos, sortedNanos);
     }
@@ -110,13 +110,13 @@ final class FingerprintWave {
 
   /** A single sender finds all conflicts itself, keeps no records, and has no backup. */
   private List<CheckFingerprints.Sender> sortRecords(
-      JobLeases.WaveLease lease, Map<String, int[]> partIdsByWorker) {
-    boolean keepsRecords = partIdsByWorker.size() > 1;
+      JobLeases.WaveLease lease, Map<String, int[]> splitIdsByWorker) {
+    boolean keepsRecords = splitIdsByWorker.size() > 1;
     List<FingerprintPlan> plans = new ArrayList<>();
     ranges.forEach(range -> plans.add(range.plan));
     Queue<SenderReceipt> receipts = new ConcurrentLinkedQueue<>();
     session.stages.scanTable(
-        partIdsByWorker,
+        splitIdsByWorker,
         SendQueue.Ticket.UNQUEUED,
         (workerId, shardIndexes) -> {
           if (keepsRecords) {
@@ -127,13 +127,13 @@ final class FingerprintWave {
                   session.tag,
                   lease.waveId,
                   lease.openIds,
-                  session.table.getEncoding().id(),
+                  session.table.getDataId(),
                   shardIndexes,
                   plans,
                   selectScopes(shardIndexes),
                   keepsRecords,
-                  shareConflictLimit(partIdsByWorker.size()));
-          return new SenderReceipt(workerId, session.client.getTransport().call(workerId, request));
+                  shareConflictLimit(splitIdsByWorker.size()));
+          return new SenderReceipt(workerId, session.client.call(workerId, request));
         },
         receipts::add);
     List<CheckFingerprints.Sender> senders = new ArrayList<>();
@@ -149,12 +149,12 @@ final class FingerprintWave {
     return senders;
   }
 
-  private Map<Integer, NewRowScope> selectScopes(int[] partIds) {
+  private Map<Integer, NewRowScope> selectScopes(int[] splitIds) {
     Map<Integer, NewRowScope> scopes = new HashMap<>();
     for (int i = 0; i < ranges.size(); i++) {
       NewRowScope scope = ranges.get(i).check.scope;
       if (scope != null) {
-        scopes.put(i, scope.selectParts(partIds));
+        scopes.put(i, scope.selectSplits(splitIds));
       }
     }
     return scopes;
@@ -241,18 +241,21 @@ final class FingerprintWave {
   }
 
   private CheckFingerprints.Reply callReducer(String reducerId, CheckFingerprints request) {
-    CheckFingerprints.Reply reply = session.client.getTransport().call(reducerId, request);
-    String senderId = reply.failedSenderId();
-    if (senderId != null) {
-      // This call fails if the sender is down. Otherwise only its link to the reducer is.
-      var _ = session.client.getTransport().call(senderId, new RenewLease(session.tag));
-      throw hasExcludedReducer.compareAndSet(false, true)
-          ? session.workers.excludeReducer(reducerId)
-          : new KeymineException(
-              ErrorCode.UNAVAILABLE, "Sender " + senderId + " did not answer " + reducerId);
+    try {
+      CheckFingerprints.Reply reply = session.client.call(reducerId, request);
+      session.statistics.countReceivedBytes(reducerId, reply.transferredBytes());
+      return reply;
+    } catch (KeymineException e) {
+      String senderId = e.getFailure().peerId();
+      if (senderId != null) {
+        // This call fails if the sender is down. Otherwise only its link to the reducer is.
+        var _ = session.client.call(senderId, new RenewLease(session.tag));
+        if (hasExcludedReducer.compareAndSet(false, true)) {
+          session.workers.excludeReducer(reducerId);
+        }
+      }
+      throw e;
     }
-    session.statistics.countReceivedBytes(reducerId, reply.transferredBytes());
-    return reply;
   }
 
   /** Returns the conflicts that each of {@code workerCount} workers may report. */

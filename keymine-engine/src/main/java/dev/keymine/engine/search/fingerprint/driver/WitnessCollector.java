@@ -68,9 +68,7 @@ final class WitnessCollector {
     int recordBytes =
         streams.createLayout(state.universe.without(ItemBlock.KEY_BIT)).getByteCount();
     double senderBytes =
-        4
-            * shuffler.getWaveCapacityBytes()
-            / session.table.holders.getShardIndexesByWorker().size();
+        4 * shuffler.getWaveCapacityBytes() / session.placement.getSplitsByWorker().size();
     int rowLimit = (int) Math.max(64, senderBytes / recordBytes / batch.size());
     List<StreamPlan> plans = new ArrayList<>();
     long keyCount = 0;

@@ -3,11 +3,11 @@ package dev.keymine.engine.search.fingerprint.protocol;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.Request;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a reducer fetch some partitions from all senders, and report the conflicts between senders.
- * The reducer keeps no state, so any worker can repeat the request.
+ * The reducer keeps no state, so any worker can repeat the request. A failure names the sender that
+ * did not answer, if any.
  *
  * @param relayIds the workers of the relay grid, or none to fetch directly
  * @param conflictLimit the most conflicting keys to report for one slice
@@ -30,8 +30,6 @@ public record CheckFingerprints(
    * The outcome of each slice.
    *
    * @param transferredBytes the size of all lists and records that were requested or fetched
-   * @param failedSenderId a sender that did not answer, which voids the reply; or null
    */
-  public record Reply(
-      List<FingerprintOutcome> outcomes, long transferredBytes, @Nullable String failedSenderId) {}
+  public record Reply(List<FingerprintOutcome> outcomes, long transferredBytes) {}
 }

@@ -1,6 +1,5 @@
 package dev.keymine.engine.search.fingerprint.worker;
 
-import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.MemoryAccount;
@@ -15,7 +14,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /** Fetches partitions from all senders, for one {@link CheckFingerprints}. Thread-safe. */
 final class FingerprintFetcher {
@@ -25,7 +23,6 @@ final class FingerprintFetcher {
   private final CheckFingerprints request;
   private final RelayRouter router;
   private final AtomicLong transferredBytes = new AtomicLong();
-  private volatile @Nullable String failedSenderId;
 
   FingerprintFetcher(WorkerContext context, CheckFingerprints request) {
     this.request = request;
@@ -83,11 +80,6 @@ final class FingerprintFetcher {
     return transferredBytes.get();
   }
 
-  /** Returns a sender that did not answer, or null. */
-  @Nullable String findFailedSenderId() {
-    return failedSenderId;
-  }
-
   private List<ByteSlice> callSender(
       CheckFingerprints.Sender sender, CheckFingerprints.Slice slice, List<ByteSlice> selections) {
     FetchFingerprints fetch =
@@ -106,10 +98,7 @@ final class FingerprintFetcher {
               : router.callOnAnyRoute(sender.workerId(), fetch);
       return reply.partitions();
     } catch (KeymineException e) {
-      if (e.getCode() == ErrorCode.UNAVAILABLE) {
-        failedSenderId = sender.workerId();
-      }
-      throw e;
+      throw e.attributeToPeer(sender.workerId());
     }
   }
 

@@ -2,7 +2,6 @@ package dev.keymine.engine.search.fingerprint.worker;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
-import dev.keymine.common.KeymineException;
 import dev.keymine.common.Memory;
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.incremental.protocol.NewRowScope;
@@ -140,17 +139,10 @@ public final class FingerprintOperators {
 
   private CheckFingerprints.Reply checkFingerprints(CheckFingerprints request) {
     FingerprintFetcher fetcher = new FingerprintFetcher(context, request);
-    try {
-      List<FingerprintOutcome> outcomes =
-          Futures.mapConcurrently(
-              request.slices(), SLICE_CONCURRENCY, slice -> checkSlice(request, slice, fetcher));
-      return new CheckFingerprints.Reply(outcomes, fetcher.getTransferredBytes(), null);
-    } catch (KeymineException e) {
-      if (fetcher.findFailedSenderId() == null) {
-        throw e;
-      }
-      return new CheckFingerprints.Reply(List.of(), 0, fetcher.findFailedSenderId());
-    }
+    List<FingerprintOutcome> outcomes =
+        Futures.mapConcurrently(
+            request.slices(), SLICE_CONCURRENCY, slice -> checkSlice(request, slice, fetcher));
+    return new CheckFingerprints.Reply(outcomes, fetcher.getTransferredBytes());
   }
 
   private FingerprintOutcome checkSlice(

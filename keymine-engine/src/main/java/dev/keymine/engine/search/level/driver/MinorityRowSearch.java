@@ -1,7 +1,6 @@
 package dev.keymine.engine.search.level.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.SendQueue;
 import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintCheck;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
@@ -27,8 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -210,26 +207,14 @@ final class MinorityRowSearch {
   }
 
   private <R extends ScanReceipt> List<R> scanTable(Function<Groups, Request<R>> createRequest) {
-    return session.table.retryAttempt(() -> {
-      Queue<R> replies = new ConcurrentLinkedQueue<>();
-      session.stages.scanTable(
-          session.table.holders.getShardIndexesByWorker(),
-          SendQueue.Ticket.UNQUEUED,
-          (workerId, partIds) ->
-              session
-                  .client
-                  .getTransport()
-                  .call(workerId, createRequest.apply(createGroups(partIds))),
-          replies::add);
-      return List.copyOf(replies);
-    });
+    return session.stages.scanTable(splitIds -> createRequest.apply(createGroups(splitIds)));
   }
 
-  private Groups createGroups(int[] partIds) {
+  private Groups createGroups(int[] splitIds) {
     return new Groups(
         session.tag,
-        session.table.getEncoding().id(),
-        partIds,
+        session.table.getDataId(),
+        splitIds,
         scope,
         lhs,
         lhsValues,

@@ -1,7 +1,7 @@
 package dev.keymine.engine.search.level.driver;
 
+import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.ColumnSet;
@@ -90,7 +90,7 @@ final class NearRuleFinder {
     Map<Rule, List<Item>> extensions = new HashMap<>();
     ColumnSet empty = state.space.getEmptySet();
     for (Item item : candidates) {
-      Deadlines.throwIfInterrupted();
+      Futures.throwIfInterrupted();
       int[] bits = item.lhs().toArray();
       double lhsBits =
           Arrays.stream(bits).mapToDouble(bit -> state.space.selectivityBits()[bit]).sum();

@@ -83,7 +83,7 @@ final class ProjectedSearch {
 
   /** Plans a projection on the whole rows of {@code pilot}. */
   Projection planProjection(RouteShuffler.Rows pilot) {
-    double senderCount = session.table.holders.getShardIndexesByWorker().size();
+    double senderCount = session.placement.getSplitsByWorker().size();
     double bitsPerCandidatePair =
         Byte.SIZE
             * (CANDIDATE_PAIR_BYTES + FILTER_BYTES_PER_CANDIDATE_PAIR * senderCount * senderCount)
@@ -147,7 +147,7 @@ final class ProjectedSearch {
                 new ShuffleKey(
                     streams.getColumnIndexes(keyColumns),
                     projection.getWidths(keyColumns),
-                    session.context.config().hashBits(),
+                    session.engineConfig.hashBits(),
                     Hashes.mixBits(seed)))
             .toList();
     SetList values = new SetList(keys.size());

@@ -1,6 +1,6 @@
 package dev.keymine.engine.search.level.driver;
 
-import dev.keymine.engine.driver.Deadlines;
+import dev.keymine.common.Futures;
 import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
@@ -81,7 +81,7 @@ final class ProjectionPlanner {
           best = chooseWidening(candidatePairs)) {
         widenColumns(best.width, best.columns);
         candidatePairs.removeIf(candidatePair -> candidatePair.isClearedBy(projection));
-        Deadlines.throwIfInterrupted();
+        Futures.throwIfInterrupted();
       }
       int addedBits = projection.getBitCount() - initialBits;
       if (addedBits == 0

@@ -1,6 +1,6 @@
 package dev.keymine.engine.search.level.driver;
 
-import dev.keymine.engine.driver.Deadlines;
+import dev.keymine.common.Futures;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
 import dev.keymine.engine.shuffle.driver.RowSample;
@@ -47,7 +47,7 @@ final class RoutePlanner {
     List<ColumnSet> choices = new ArrayList<>();
     int[] counts = new int[weights.length];
     for (Item item : items) {
-      Deadlines.throwIfInterrupted();
+      Futures.throwIfInterrupted();
       choices.add(state.space.computeClosure(item.lhs()).intersect(allowed));
       for (int bit : choices.getLast().toArray()) {
         counts[bit]++;
@@ -58,7 +58,7 @@ final class RoutePlanner {
     for (int bit = chooseColumn(counts, weights, open.length);
         bit > 0;
         bit = chooseColumn(counts, weights, open.length)) {
-      Deadlines.throwIfInterrupted();
+      Futures.throwIfInterrupted();
       List<Item> served = new ArrayList<>();
       int openCount = 0;
       for (int index : open) {

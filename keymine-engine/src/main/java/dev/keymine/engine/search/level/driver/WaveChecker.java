@@ -1,7 +1,7 @@
 package dev.keymine.engine.search.level.driver;
 
+import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.search.level.protocol.CheckCandidates;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.shuffle.driver.Wave;
@@ -60,7 +60,7 @@ final class WaveChecker {
     path = state.space.computeClosure(route.columns());
     List<Item> items = new ArrayList<>();
     for (Item item : route.candidates()) {
-      Deadlines.throwIfInterrupted();
+      Futures.throwIfInterrupted();
       items.add(new Item(item.lhs().minus(path).union(route.columns()), item.rhs()));
     }
     candidates = Item.toBlock(path.words().length, items);

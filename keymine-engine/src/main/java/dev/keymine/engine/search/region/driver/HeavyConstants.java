@@ -1,7 +1,6 @@
 package dev.keymine.engine.search.region.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.SendQueue;
 import dev.keymine.engine.search.region.protocol.MeasureGroups;
 import dev.keymine.engine.search.region.round.RegionTask;
 import dev.keymine.engine.search.state.SearchSpace;
@@ -9,9 +8,8 @@ import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.lattice.ColumnSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 
 /**
@@ -33,9 +31,7 @@ record HeavyConstants(ColumnSet columns, boolean hasLightValues) {
       return new HeavyConstants(space.getEmptySet(), false);
     }
     Map<Long, long[]> codesByKey =
-        session.table.retryAttempt(() ->
-            scanTable(
-                session, task, space.getRepresentatives(candidates, session.table.getEncoding())));
+        scanTable(session, task, space.getRepresentatives(candidates, session.table.getEncoding()));
     ColumnSet columns = space.getEmptySet();
     int[] bits = candidates.toArray();
     for (int i = 0; i < bits.length && codesByKey.size() <= MeasureGroups.MAX_GROUP_COUNT; i++) {
@@ -54,24 +50,15 @@ record HeavyConstants(ColumnSet columns, boolean hasLightValues) {
 
   private static Map<Long, long[]> scanTable(
       ClusterSession session, RegionTask task, int[] columnIndexes) {
-    Queue<MeasureGroups.Reply> replies = new ConcurrentLinkedQueue<>();
-    session.stages.scanTable(
-        session.table.holders.getShardIndexesByWorker(),
-        SendQueue.Ticket.UNQUEUED,
-        (workerId, partIds) ->
-            session
-                .client
-                .getTransport()
-                .call(
-                    workerId,
-                    new MeasureGroups(
-                        session.tag,
-                        session.table.getEncoding().id(),
-                        partIds,
-                        task.scope(),
-                        task.scope().getLast().key(),
-                        columnIndexes)),
-        replies::add);
+    List<MeasureGroups.Reply> replies =
+        session.stages.scanTable(splitIds ->
+            new MeasureGroups(
+                session.tag,
+                session.table.getDataId(),
+                splitIds,
+                task.scope(),
+                task.scope().getLast().key(),
+                columnIndexes));
     Map<Long, long[]> codesByKey = new HashMap<>();
     for (MeasureGroups.Reply reply : replies) {
       reply.codesByKey().forEach((key, codes) -> MeasureGroups.addGroup(codesByKey, key, codes));

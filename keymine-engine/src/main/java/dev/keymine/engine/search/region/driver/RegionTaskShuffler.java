@@ -248,7 +248,7 @@ final class RegionTaskShuffler {
       NewRowScope rows, boolean spreadsRows) {
     return request ->
         new RowRequests.SendScopedRows(
-            session.tag, request, rows.selectParts(request.shardIndexes()), spreadsRows);
+            session.tag, request, rows.selectSplits(request.shardIndexes()), spreadsRows);
   }
 
   private static boolean needsOldPairs(RegionTask task, PairScope scope) {

@@ -3,10 +3,10 @@ package dev.keymine.engine.search.region.protocol;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.lattice.PackedSets;
+import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Request;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers a fragment of a large task to {@code workerIds}, for the following {@link ValidateRows}.
@@ -28,12 +28,9 @@ public record StoreTask(
     int fragmentCount,
     List<String> workerIds,
     int fanout)
-    implements Request<StoreTask.Reply> {
+    implements Request<Acknowledgement> {
   /** A fragment reaches 200 reducers in four hops. */
   public static final int TREE_FANOUT = 4;
-
-  /** {@code failedWorkerId} did not answer; it is null if every worker has the fragment. */
-  public record Reply(@Nullable String failedWorkerId) {}
 
   /** Returns the requests that the first worker sends on. */
   public List<StoreTask> listSubtrees() {

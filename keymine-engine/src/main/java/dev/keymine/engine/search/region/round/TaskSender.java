@@ -93,7 +93,7 @@ public final class TaskSender {
             state.pairScope != null && NewRows.hasFlag(input.layout())
                 ? state.pairScope.selectLostSets(regionTask.region())
                 : null);
-    String driverId = session.context.config().workerId();
+    String driverId = session.driverId;
     if (workerIds.equals(List.of(driverId)) && cappedSets.isEmpty()) {
       return new SentTask(
           session.tag,
@@ -136,7 +136,7 @@ public final class TaskSender {
    */
   private long storeTask(int streamIndex, RoundTask task, PackedSets sets, List<String> workerIds) {
     long taskId = session.createTaskId();
-    String driverId = session.context.config().workerId();
+    String driverId = session.driverId;
     List<PackedSets> fragments =
         sets.splitBlocks(Math.ceilDiv(session.config.maxUnpackedSetCount(), FRAGMENT_DIVISOR));
     int fanout = Math.ceilDiv(StoreTask.TREE_FANOUT, fragments.size());
@@ -161,10 +161,7 @@ public final class TaskSender {
                   fragments.size(),
                   treeIds,
                   fanout);
-          String failedId = session.client.getTransport().call(driverId, request).failedWorkerId();
-          if (failedId != null) {
-            throw session.workers.excludeReducer(failedId);
-          }
+          session.client.callForwardingWorker(driverId, request);
         });
     return taskId;
   }

@@ -12,6 +12,7 @@ import dev.keymine.engine.search.region.protocol.StoreTask;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.lattice.PackedSets;
+import dev.keymine.rpc.Acknowledgement;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -93,7 +94,7 @@ final class TaskStore {
     this.context = context;
   }
 
-  StoreTask.Reply storeTask(StoreTask request) {
+  Acknowledgement storeTask(StoreTask request) {
     context
         .jobs()
         .getOrCreate(
@@ -102,11 +103,8 @@ final class TaskStore {
             StoredTask.class,
             () -> new StoredTask(context.getMemory(request.tag())))
         .offerTask(request);
-    return Futures.mapConcurrently(request.listSubtrees(), request.fanout(), this::forwardTask)
-        .stream()
-        .filter(reply -> reply.failedWorkerId() != null)
-        .findFirst()
-        .orElse(new StoreTask.Reply(null));
+    Futures.runForEach(request.listSubtrees(), request.fanout(), this::forwardTask);
+    return Acknowledgement.INSTANCE;
   }
 
   /** Returns the task that {@code request} holds or names, or throws {@code STATE_LOST}. */
@@ -122,15 +120,12 @@ final class TaskStore {
             .unpackTask(request.taskId(), context.getCompute(request.tag()));
   }
 
-  private StoreTask.Reply forwardTask(StoreTask subtree) {
+  private void forwardTask(StoreTask subtree) {
     String workerId = subtree.workerIds().getFirst();
     try {
-      return context.transport().call(workerId, subtree);
+      context.transport().call(workerId, subtree);
     } catch (KeymineException e) {
-      if (e.getCode() != ErrorCode.UNAVAILABLE) {
-        throw e;
-      }
-      return new StoreTask.Reply(workerId);
+      throw e.attributeToPeer(workerId);
     }
   }
 

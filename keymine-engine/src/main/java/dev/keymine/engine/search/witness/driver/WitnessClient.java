@@ -29,10 +29,10 @@ final class WitnessClient {
         session.statistics.measureTime(
             "witness_microseconds",
             () ->
-                session.table.callShardHolders(shardIndexes ->
+                session.stages.queryTable(shardIndexes ->
                     new FindWitnesses(
                         session.tag,
-                        session.table.getEncoding().id(),
+                        session.table.getDataId(),
                         shardIndexes,
                         columns,
                         columnIndexes,

@@ -1,4 +1,4 @@
-package dev.keymine.engine.encoding.run;
+package dev.keymine.engine.cluster;
 
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,10 +1,12 @@
-package dev.keymine.engine.job;
+package dev.keymine.engine.cluster;
 
 import dev.keymine.api.JobProgress;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import java.util.List;
 
 /** Thrown when shards have no reachable copy. The job is held until they have one. */
-public final class ShardsUnreachableException extends RuntimeException {
+public final class ShardsUnreachableException extends KeymineException {
   private static final long serialVersionUID = 1L;
 
   private final transient List<String> shardIds;
@@ -17,7 +19,7 @@ public final class ShardsUnreachableException extends RuntimeException {
 
   public ShardsUnreachableException(
       List<String> shardIds, boolean hasIsolatedWorker, List<String> holdCauses) {
-    super("No reachable copy of shards " + shardIds);
+    super(ErrorCode.SHARD_UNAVAILABLE, "No reachable copy of shards " + shardIds);
     this.shardIds = List.copyOf(shardIds);
     this.hasIsolatedWorker = hasIsolatedWorker;
     this.holdCauses = List.copyOf(holdCauses);

@@ -1,8 +1,8 @@
 package dev.keymine.engine.encoding.copy;
 
-import dev.keymine.engine.encoding.PartIds;
 import dev.keymine.engine.encoding.SegmentLayout;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
+import dev.keymine.engine.encoding.SplitIds;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -18,33 +18,35 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Which workers can send each segment of one encoding. Immutable. */
-public final class PartInventory {
+public final class SplitInventory {
   private final SegmentLayout layout;
-  private final Map<String, Set<Integer>> partIdsByWorker = new TreeMap<>();
+  private final Map<String, Set<Integer>> splitIdsByWorker = new TreeMap<>();
   private final List<Set<String>> holdersByPosition;
   private final BitSet copiedPositions = new BitSet();
   private final Map<String, String> hostsByWorker = new HashMap<>();
   private final boolean hasSeveralHosts;
 
   /** Takes each worker for a host of its own. */
-  public PartInventory(SegmentLayout layout, Map<String, StoredParts> partsByWorker) {
-    this(layout, partsByWorker, UnaryOperator.identity());
+  public SplitInventory(SegmentLayout layout, Map<String, StoredSplits> splitsByWorker) {
+    this(layout, splitsByWorker, UnaryOperator.identity());
   }
 
   /** {@code getHost} returns a name that the workers of one machine share. */
-  public PartInventory(
-      SegmentLayout layout, Map<String, StoredParts> partsByWorker, UnaryOperator<String> getHost) {
+  public SplitInventory(
+      SegmentLayout layout,
+      Map<String, StoredSplits> splitsByWorker,
+      UnaryOperator<String> getHost) {
     this.layout = layout;
     holdersByPosition =
         Stream.<Set<String>>generate(TreeSet::new).limit(layout.getSegmentCount()).toList();
-    partsByWorker.keySet().forEach(id -> hostsByWorker.put(id, getHost.apply(id)));
+    splitsByWorker.keySet().forEach(id -> hostsByWorker.put(id, getHost.apply(id)));
     hasSeveralHosts = Set.copyOf(hostsByWorker.values()).size() > 1;
-    partsByWorker.forEach((workerId, parts) -> {
-      partIdsByWorker.put(workerId, Set.copyOf(parts.partIds()));
-      for (int partId : parts.partIds()) {
-        for (int position : layout.listPositions(partId)) {
+    splitsByWorker.forEach((workerId, splits) -> {
+      splitIdsByWorker.put(workerId, Set.copyOf(splits.splitIds()));
+      for (int splitId : splits.splitIds()) {
+        for (int position : layout.listPositions(splitId)) {
           holdersByPosition.get(position).add(workerId);
-          if (PartIds.isSegment(partId)) {
+          if (SplitIds.isSegment(splitId)) {
             copiedPositions.set(position);
           }
         }
@@ -56,9 +58,9 @@ public final class PartInventory {
     return layout;
   }
 
-  /** Returns the workers that answered, with or without parts. */
+  /** Returns the workers that answered, with or without splits. */
   public Set<String> getWorkerIds() {
-    return partIdsByWorker.keySet();
+    return splitIdsByWorker.keySet();
   }
 
   /** Returns the workers that have the segment at {@code position}, or its whole shard. */
@@ -67,7 +69,7 @@ public final class PartInventory {
   }
 
   public boolean hasWholeShard(String workerId, int shardIndex) {
-    return partIdsByWorker.getOrDefault(workerId, Set.of()).contains(shardIndex);
+    return splitIdsByWorker.getOrDefault(workerId, Set.of()).contains(shardIndex);
   }
 
   /** Returns the workers that have all of a shard, that of its first location first. */

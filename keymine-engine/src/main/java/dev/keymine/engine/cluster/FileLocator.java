@@ -1,8 +1,6 @@
-package dev.keymine.engine.driver;
+package dev.keymine.engine.cluster;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.keymine.engine.encoding.Encoding;
-import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
@@ -15,21 +13,27 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the worker that reads each shard file, for a session that needs no codes. The shards of
- * its snapshots are numbered consecutively. Thread-safe.
+ * Chooses the worker that reads each shard file, for a job that needs no codes. The shards of its
+ * snapshots are numbered consecutively. Thread-safe.
  */
-public final class FileLocator {
+public final class FileLocator implements SplitSource {
   /** A shared file that this many workers could not read has itself changed or gone. */
   private static final int MAX_SHARED_FAILURE_COUNT = 3;
 
-  private final Snapshot union;
+  /** The first snapshot with the shards of all. */
+  public final Snapshot union;
+
+  public final SplitPlacement placement;
   private final List<SnapshotSource> sources = new ArrayList<>();
+  private volatile Consumer<List<String>> assignmentListener = _ -> {};
 
   /** By shard index, the workers that could not read the file. */
   @GuardedBy("this")
@@ -49,11 +53,32 @@ public final class FileLocator {
       sources.addAll(Collections.nCopies(snapshot.shards().size(), snapshot.source()));
     }
     union = snapshots.getFirst().withShards(shards);
+    placement = new SplitPlacement(union);
   }
 
-  /** Returns the first snapshot with the shards of all. */
-  Snapshot getUnion() {
-    return union;
+  /**
+   * {@code listener} is told the reader of each shard after each assignment, and may throw to cause
+   * a retry.
+   */
+  public void setAssignmentListener(Consumer<List<String>> listener) {
+    assignmentListener = listener;
+  }
+
+  @Override
+  public void locateSplits(List<WorkerCapacity> workers) {
+    List<String> readerIds = chooseReaders(workers);
+    placement.assignShards(readerIds);
+    assignmentListener.accept(readerIds);
+  }
+
+  @Override
+  public String getDataId() {
+    return union.id();
+  }
+
+  @Override
+  public synchronized String getReaderId(int shardIndex) {
+    return Objects.requireNonNull(chosenIds.get(shardIndex));
   }
 
   /** Stops using one copy of a shard, and returns whether it was the last one. */
@@ -70,8 +95,7 @@ public final class FileLocator {
     return unreadableIndexes.contains(shardIndex);
   }
 
-  /** Returns an encoding without codes, whose holders are those of the files. */
-  synchronized Encoding locateFiles(List<WorkerCapacity> workers) {
+  private synchronized List<String> chooseReaders(List<WorkerCapacity> workers) {
     Map<String, Long> loadBytes = new TreeMap<>();
     workers.forEach(worker -> loadBytes.put(worker.workerId(), 0L));
     List<String> workerIds = new ArrayList<>();
@@ -92,12 +116,7 @@ public final class FileLocator {
     if (!unreachableIds.isEmpty()) {
       throw new ShardsUnreachableException(unreachableIds);
     }
-    return new Encoding(
-        union.id(),
-        Collections.nCopies(union.schema().columns().size(), new Encoding.Column(1, 0, 0, 0)),
-        workerIds,
-        Map.of(),
-        0);
+    return workerIds;
   }
 
   /** Keeps the earlier choice, whose worker may have read the file already. */

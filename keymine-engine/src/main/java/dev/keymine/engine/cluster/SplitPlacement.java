@@ -1,0 +1,227 @@
+package dev.keymine.engine.cluster;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.SegmentLayout;
+import dev.keymine.engine.encoding.SplitIds;
+import dev.keymine.engine.encoding.copy.SenderBalancer;
+import dev.keymine.engine.encoding.copy.SenderSpeeds;
+import dev.keymine.engine.encoding.copy.SplitInventory;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.Snapshot;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The worker that sends each row, and those that could. Senders are given {@linkplain SplitIds
+ * split ids}: shard indexes, and segment ids once the rows of a lost or slow worker are sent from
+ * copies. Thread-safe.
+ */
+public final class SplitPlacement {
+
+  public final SenderSpeeds speeds = new SenderSpeeds();
+  public final SegmentLayout layout;
+  private final Snapshot snapshot;
+
+  /**
+   * By segment position, so that every change leaves one sender for each row. Empty for retained
+   * rows.
+   */
+  @GuardedBy("this")
+  private String[] senderIds = {};
+
+  /** Null unless the job uses copies. */
+  @GuardedBy("this")
+  private @Nullable SplitInventory inventory;
+
+  /** The number of assignments, each of which follows a fault but the first. */
+  @GuardedBy("this")
+  private long version;
+
+  private volatile Map<String, int[]> splitIdsByWorker = Map.of();
+
+  public SplitPlacement(Snapshot snapshot) {
+    this.snapshot = snapshot;
+    layout = new SegmentLayout(snapshot.shards());
+  }
+
+  /** Returns each sender's split ids, in the order of their rows. They may change between calls. */
+  public Map<String, int[]> getSplitsByWorker() {
+    return splitIdsByWorker;
+  }
+
+  public long countRows(int[] splitIds) {
+    long rowCount = 0;
+    for (int splitId : splitIds) {
+      rowCount +=
+          splitId == SplitIds.RETAINED_ROWS ? snapshot.countRows() : layout.countRows(splitId);
+    }
+    return rowCount;
+  }
+
+  /** Returns the rows of the sender that has the most. */
+  public long getMaxRowCount() {
+    long maxRowCount = 0;
+    for (int[] splitIds : splitIdsByWorker.values()) {
+      maxRowCount = Math.max(maxRowCount, countRows(splitIds));
+    }
+    return maxRowCount;
+  }
+
+  /** Makes {@code workerIds.get(i)} the sender of shard {@code i}, and returns the new version. */
+  public synchronized long assignShards(List<String> workerIds) {
+    inventory = null;
+    senderIds = new String[layout.getSegmentCount()];
+    for (int shardIndex = 0; shardIndex < layout.getShardCount(); shardIndex++) {
+      setSender(shardIndex, workerIds.get(shardIndex));
+    }
+    splitIdsByWorker = groupSplits(senderIds);
+    return ++version;
+  }
+
+  /**
+   * Chooses the senders from {@code splits}, which cover all shards, and returns the new version.
+   */
+  public synchronized long assignSplits(SplitInventory splits) {
+    balanceSenders(splits);
+    return ++version;
+  }
+
+  /**
+   * As {@link #assignSplits}, unless a fault after {@code basisVersion} may have outdated {@code
+   * splits}.
+   */
+  public synchronized void rebalanceSenders(long basisVersion, SplitInventory splits) {
+    if (basisVersion == version && !usesRetainedRows() && splits.coversAllShards()) {
+      balanceSenders(splits);
+    }
+  }
+
+  /**
+   * Makes {@code workerId}, which has retained all rows, the only sender until the next assignment.
+   */
+  public synchronized void assignRetainedRows(String workerId) {
+    senderIds = new String[0];
+    splitIdsByWorker = Map.of(workerId, new int[] {SplitIds.RETAINED_ROWS});
+  }
+
+  @GuardedBy("this")
+  private boolean usesRetainedRows() {
+    return senderIds.length == 0;
+  }
+
+  /** Applies a result of {@link #findReplicas}. */
+  public synchronized void moveSplits(Map<String, int[]> movedIdsByWorker) {
+    if (usesRetainedRows()) {
+      return;
+    }
+    for (Map.Entry<String, int[]> moved : movedIdsByWorker.entrySet()) {
+      for (int splitId : moved.getValue()) {
+        setSender(splitId, moved.getKey());
+      }
+    }
+    splitIdsByWorker = groupSplits(senderIds);
+  }
+
+  /** Returns the workers that have all rows of a split, reachable or not. */
+  public synchronized List<String> listReplicas(int splitId) {
+    if (splitId == SplitIds.RETAINED_ROWS) {
+      return usesRetainedRows() ? List.copyOf(splitIdsByWorker.keySet()) : List.of();
+    }
+    Shard shard = snapshot.shards().get(SplitIds.getShardIndex(splitId));
+    int[] positions = layout.listPositions(splitId);
+    List<String> workerIds = new ArrayList<>(listHolderIds(shard, positions[0]));
+    for (int position : positions) {
+      workerIds.retainAll(listHolderIds(shard, position));
+    }
+    return workerIds;
+  }
+
+  /**
+   * Divides the rows of {@code splitIds} among reachable holders other than {@code workerId}, or
+   * throws {@code SHARD_UNAVAILABLE}.
+   */
+  public synchronized Map<String, int[]> findReplicas(
+      String workerId, int[] splitIds, List<String> reachableIds) {
+    @Nullable String[] replicaIds = new String[layout.getSegmentCount()];
+    Map<String, Integer> segmentCounts = new HashMap<>();
+    for (int splitId : splitIds) {
+      Shard shard = snapshot.shards().get(SplitIds.getShardIndex(splitId));
+      for (int position : layout.listPositions(splitId)) {
+        // Whole shards stay together. Copied segments are spread.
+        boolean spreadsSegments = inventory != null;
+        Optional<String> replicaId =
+            listHolderIds(shard, position).stream()
+                .filter(id -> !id.equals(workerId) && reachableIds.contains(id))
+                .min(
+                    Comparator.comparingInt(
+                        id -> spreadsSegments ? segmentCounts.getOrDefault(id, 0) : 0));
+        if (replicaId.isEmpty()) {
+          throw new KeymineException(
+              ErrorCode.SHARD_UNAVAILABLE, "Shard " + shard.id() + " has no reachable replica");
+        }
+        replicaIds[position] = replicaId.get();
+        segmentCounts.merge(replicaId.get(), 1, Integer::sum);
+      }
+    }
+    return groupSplits(replicaIds);
+  }
+
+  @GuardedBy("this")
+  private Collection<String> listHolderIds(Shard shard, int position) {
+    return inventory == null
+        ? shard.locations().stream().map(ShardLocation::workerId).toList()
+        : inventory.getHolderIds(position);
+  }
+
+  @GuardedBy("this")
+  private void balanceSenders(SplitInventory splits) {
+    inventory = splits;
+    senderIds = new SenderBalancer(splits, speeds::getSpeed).assignSegments();
+    splitIdsByWorker = groupSplits(senderIds);
+  }
+
+  @GuardedBy("this")
+  private void setSender(int splitId, String workerId) {
+    for (int position : layout.listPositions(splitId)) {
+      senderIds[position] = workerId;
+    }
+  }
+
+  /** Groups the positions that have a worker, as whole shards where a worker has and sends them. */
+  @GuardedBy("this")
+  private Map<String, int[]> groupSplits(@Nullable String[] workerIds) {
+    Map<String, IntStream.Builder> builders = new TreeMap<>();
+    for (int shardIndex = 0; shardIndex < layout.getShardCount(); shardIndex++) {
+      int[] positions = layout.listPositions(shardIndex);
+      String firstId = workerIds[positions[0]];
+      boolean isWhole =
+          firstId != null && (inventory == null || inventory.hasWholeShard(firstId, shardIndex));
+      for (int position : positions) {
+        isWhole &= Objects.equals(workerIds[position], firstId);
+      }
+      for (int i = 0; i < (isWhole ? 1 : positions.length); i++) {
+        String workerId = workerIds[positions[i]];
+        if (workerId != null) {
+          builders
+              .computeIfAbsent(workerId, _ -> IntStream.builder())
+              .add(isWhole ? shardIndex : layout.getSegmentId(positions[i]));
+        }
+      }
+    }
+    Map<String, int[]> groups = new TreeMap<>();
+    builders.forEach((workerId, builder) -> groups.put(workerId, builder.build().toArray()));
+    return groups;
+  }
+}

@@ -1,0 +1,240 @@
+package dev.keymine.engine.cluster;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.WorkerCapacity;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers that one scan, encoding run or driver can use. A worker is <em>reachable</em> while
+ * it is a member and is not <em>unresponsive</em>. An <em>excluded</em> worker still serves the
+ * rows that it has, but gets no new work. Thread-safe.
+ */
+public final class WorkerRegistry {
+  /** How long a worker gets no waves after another worker has failed to reach it. */
+  private static final Duration REDUCER_EXCLUSION = Duration.ofSeconds(30);
+
+  private final @Nullable WorkerCapacity localWorker;
+  private final Supplier<List<WorkerCapacity>> membership;
+  private final Consumer<String> ping;
+  private final LongSupplier nanoClock;
+
+  /** By the id of each unresponsive worker, its latest failure. */
+  private final Map<String, KeymineException> failures = new ConcurrentHashMap<>();
+
+  private final Set<String> pingedIds = ConcurrentHashMap.newKeySet();
+
+  /** By worker id, the time on {@link #nanoClock} at which its exclusion ends. */
+  private final Map<String, Long> exclusionEndNanos = new ConcurrentHashMap<>();
+
+  /** The result of the last {@link #refreshMembers}. Memory and thread counts are planned on it. */
+  private volatile List<WorkerCapacity> members = List.of();
+
+  /** Is told which workers have become reachable, and which have ceased to be. */
+  public interface MembershipListener {
+    /** A worker whose capacity or draining flag has changed is in both lists. */
+    void handleChange(List<WorkerCapacity> addedWorkers, List<WorkerCapacity> removedWorkers);
+  }
+
+  /**
+   * Creates the registry of a membership that can change at any time.
+   *
+   * @param localWorker the driver's worker, which reduces if no other can
+   * @param ping calls a worker, and throws if that fails
+   */
+  public WorkerRegistry(
+      @Nullable WorkerCapacity localWorker,
+      Supplier<List<WorkerCapacity>> membership,
+      Consumer<String> ping,
+      LongSupplier nanoClock) {
+    this.localWorker = localWorker;
+    this.membership = membership;
+    this.ping = ping;
+    this.nanoClock = nanoClock;
+  }
+
+  /** Creates the registry of one attempt, in which an unresponsive worker stays so. */
+  public static WorkerRegistry ofWorkers(List<WorkerCapacity> workers) {
+    return new WorkerRegistry(
+        null,
+        () -> workers,
+        _ -> {
+          throw new KeymineException(ErrorCode.UNAVAILABLE, "The membership is fixed");
+        },
+        System::nanoTime);
+  }
+
+  /** As {@link #ofWorkers}, for a caller that plans neither memory nor threads. */
+  public static WorkerRegistry ofIds(List<String> workerIds) {
+    return ofWorkers(workerIds.stream().map(id -> new WorkerCapacity(id, 0, 0)).toList());
+  }
+
+  /** Returns the reachable workers, draining or not, in the order of the membership. */
+  public List<WorkerCapacity> listReachableWorkers() {
+    List<WorkerCapacity> reachable = new ArrayList<>(membership.get());
+    reachable.removeIf(worker -> isUnresponsive(worker.workerId()));
+    return reachable;
+  }
+
+  public List<String> listReachableIds() {
+    return WorkerCapacity.listIds(listReachableWorkers());
+  }
+
+  /** Returns the workers that can reduce now. */
+  public List<String> listReducerIds() {
+    pingUnresponsiveWorkers();
+    List<String> ids =
+        WorkerCapacity.listIds(WorkerCapacity.excludeDraining(listReachableWorkers()));
+    ids.removeIf(this::isExcluded);
+    return ids.isEmpty() && localWorker != null ? List.of(localWorker.workerId()) : ids;
+  }
+
+  /**
+   * Records the failure of a call to {@code workerId}, and returns whether it makes that worker
+   * unresponsive.
+   */
+  public boolean reportFailure(String workerId, KeymineException failure) {
+    boolean isUnresponsive = FailureClassifier.isUnresponsive(failure);
+    if (isUnresponsive) {
+      failures.put(workerId, failure);
+    }
+    return isUnresponsive;
+  }
+
+  public boolean isUnresponsive(String workerId) {
+    return failures.containsKey(workerId);
+  }
+
+  /** Returns the failure of each unresponsive member, in the order of their ids. */
+  public List<KeymineException> listFailures() {
+    return membership.get().stream()
+        .map(WorkerCapacity::workerId)
+        .sorted()
+        .map(failures::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /**
+   * Applies {@code call} to each of {@code workerIds}, skips those that are or become unresponsive,
+   * and returns the other results.
+   */
+  public <R> Map<String, R> callResponsiveWorkers(
+      List<String> workerIds, int concurrency, Function<String, R> call) {
+    Map<String, R> results = new ConcurrentHashMap<>();
+    Futures.runForEach(
+        workerIds,
+        concurrency,
+        workerId -> {
+          try {
+            if (!isUnresponsive(workerId)) {
+              results.put(workerId, call.apply(workerId));
+            }
+          } catch (KeymineException e) {
+            if (!reportFailure(workerId, e)) {
+              throw e;
+            }
+          }
+        });
+    return results;
+  }
+
+  /** Pings the unresponsive workers in the background. One that answers is reachable again. */
+  public void pingUnresponsiveWorkers() {
+    for (String workerId : failures.keySet()) {
+      if (pingedIds.add(workerId)) {
+        Thread.startVirtualThread(() -> pingWorker(workerId));
+      }
+    }
+  }
+
+  /** Excludes a reducer that another worker could not reach. */
+  public void excludeReducer(String workerId) {
+    excludeWorker(workerId, REDUCER_EXCLUSION);
+  }
+
+  public void excludeWorker(String workerId, Duration duration) {
+    exclusionEndNanos.put(workerId, nanoClock.getAsLong() + duration.toNanos());
+  }
+
+  public boolean isExcluded(String workerId) {
+    Long endNanos = exclusionEndNanos.get(workerId);
+    return endNanos != null && endNanos - nanoClock.getAsLong() > 0;
+  }
+
+  /**
+   * Tells {@code listener} of all reachable workers after {@code interval}, and then of the changes
+   * in each further one, until the returned task is closed.
+   */
+  public PeriodicTask addMembershipListener(Duration interval, MembershipListener listener) {
+    Set<WorkerCapacity> known = new LinkedHashSet<>();
+    return new PeriodicTask(
+        interval,
+        () -> {
+          pingUnresponsiveWorkers();
+          Set<WorkerCapacity> current = new LinkedHashSet<>(listReachableWorkers());
+          if (!current.equals(known)) {
+            listener.handleChange(
+                current.stream().filter(Predicate.not(known::contains)).toList(),
+                known.stream().filter(Predicate.not(current::contains)).toList());
+            known.clear();
+            known.addAll(current);
+          }
+        });
+  }
+
+  /** Replaces the members with the workers that are reachable now, and returns them. */
+  public List<WorkerCapacity> refreshMembers() {
+    members = listReachableWorkers();
+    return members;
+  }
+
+  public List<WorkerCapacity> getMembers() {
+    return members;
+  }
+
+  /** Returns the smallest memory pool of any worker. */
+  public long getMinMemoryBytes() {
+    long bytes = localWorker == null ? Long.MAX_VALUE : localWorker.memoryBytes();
+    for (WorkerCapacity worker : members) {
+      bytes = Math.min(bytes, worker.memoryBytes());
+    }
+    return bytes;
+  }
+
+  /** Returns the largest thread count of any member. */
+  public int getMaxThreadCount() {
+    int count = 1;
+    for (WorkerCapacity worker : members) {
+      count = Math.max(count, worker.threadCount());
+    }
+    return count;
+  }
+
+  private void pingWorker(String workerId) {
+    try {
+      ping.accept(workerId);
+      failures.remove(workerId);
+    } catch (KeymineException e) {
+      if (!FailureClassifier.isUnresponsive(e)) {
+        failures.remove(workerId);
+      }
+    } finally {
+      pingedIds.remove(workerId);
+    }
+  }
+}

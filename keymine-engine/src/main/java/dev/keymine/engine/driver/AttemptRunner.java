@@ -1,0 +1,230 @@
+package dev.keymine.engine.driver;
+
+import dev.keymine.api.snapshot.Upload;
+import dev.keymine.common.Backoff;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FailureClassifier;
+import dev.keymine.engine.cluster.ShardsUnreachableException;
+import dev.keymine.engine.cluster.SplitSource;
+import dev.keymine.engine.cluster.WorkerRegistry;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.storage.spi.Shard;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Retries the work of a driver. After each fault it locates the splits again, and holds the job
+ * while a shard has no reachable copy. Thread-safe.
+ */
+public final class AttemptRunner {
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(10), Duration.ofMillis(320));
+
+  /** Only this many attempts of one call are logged, since a job may wait hours for a worker. */
+  private static final int LOGGED_ATTEMPT_COUNT = 5;
+
+  /**
+   * A job fails once consecutive {@code STATE_LOST} or {@code MEMORY_EXHAUSTED} failures have taken
+   * this long, and number {@link #MIN_FAILURE_COUNT}. Both normally end within seconds.
+   */
+  private static final Duration MAX_FAILING_TIME = Duration.ofMinutes(2);
+
+  /**
+   * Without this minimum, one failed attempt that ran longer than {@link #MAX_FAILING_TIME} would
+   * leave the job a single retry.
+   */
+  private static final int MIN_FAILURE_COUNT = 8;
+
+  private final JobContext job;
+  private final WorkerRegistry workers;
+  private final SplitSource source;
+  private final boolean waitsForShards;
+
+  /** Held while the splits are located, which concurrent attempts share. */
+  private final Semaphore locationPermit = new Semaphore(1);
+
+  /** Whether no fault has occurred since the splits were located. */
+  private volatile boolean located;
+
+  /** Whether the job is held for an absent worker, and not for a changed file. */
+  private volatile boolean heldForWorkers;
+
+  /** Whether the job is held for a file that an attempt reads, although its codes are intact. */
+  private volatile boolean heldForReads;
+
+  /** {@code waitsForShards} is {@link JobKind#waitsForShards}. */
+  AttemptRunner(
+      JobContext job, WorkerRegistry workers, SplitSource source, boolean waitsForShards) {
+    this.job = job;
+    this.workers = workers;
+    this.source = source;
+    this.waitsForShards = waitsForShards;
+  }
+
+  /** Blocks until every split is on a live worker. This may read and encode the whole table. */
+  public void awaitSplits() {
+    retryAttempt(source::getDataId);
+  }
+
+  /**
+   * Runs {@code attempt} until it succeeds.
+   *
+   * @throws EncodingReplacedException if the codes have changed; see {@link
+   *     EncodedTable#runOnOneEncoding}
+   */
+  public <T> T retryAttempt(Supplier<T> attempt) {
+    return retryAttempt(attempt, job.options.readsRowValues());
+  }
+
+  private <T> T retryAttempt(Supplier<T> attempt, boolean readsFiles) {
+    AtomicBoolean lacksFile = new AtomicBoolean();
+    try {
+      return runWithBackoff(
+          () -> {
+            Futures.runWithPermits(locationPermit, 1, this::locateSplits);
+            try {
+              return attempt.get();
+            } catch (ShardsUnreachableException e) {
+              lacksFile.set(readsFiles);
+              throw e;
+            }
+          },
+          failure -> {
+            holdJob(failure);
+            if (lacksFile.get()) {
+              heldForReads = !heldForWorkers;
+            }
+          },
+          () -> {
+            located = false;
+            workers.pingUnresponsiveWorkers();
+          });
+    } finally {
+      if (lacksFile.get()) {
+        heldForReads = false;
+        job.statistics.clearUnreachableShards();
+      }
+    }
+  }
+
+  /** As {@link #retryAttempt}, for an attempt that reads a shard file in any kind of job. */
+  public <T> T retryFileRead(Supplier<T> attempt) {
+    return retryAttempt(attempt, /* readsFiles= */ true);
+  }
+
+  /**
+   * Returns whether the job is held while live workers cannot read any copy of {@code shard}.
+   * Nobody can put back the file of an upload.
+   */
+  public boolean waitsForFile(Shard shard) {
+    return waitsForShards
+        && shard.locations().stream()
+            .noneMatch(location -> location.path().startsWith(Upload.PATH_PREFIX));
+  }
+
+  /** Moves the rows of lost workers to other senders, or throws; it does not retry. */
+  public void reassignLostSplits() {
+    located = false;
+    Futures.runWithPermits(locationPermit, 1, this::locateSplits);
+  }
+
+  /** As {@link #retryAttempt}, for an attempt that reads no shard, and so waits for none. */
+  public void retryWithoutShards(Runnable attempt) {
+    runWithBackoff(
+        () -> {
+          attempt.run();
+          return attempt;
+        },
+        this::holdJob,
+        () -> {});
+  }
+
+  /**
+   * Runs {@code attempt} until it succeeds. {@code UNAVAILABLE} and {@code SHARD_UNAVAILABLE} are
+   * retried without limit, because the worker may return, unless the shard is lost.
+   *
+   * @param holdJob is told of shards that have no reachable copy; it throws to end the retries
+   * @param prepareRetry runs after each failure that is retried, before the backoff
+   */
+  private <T> T runWithBackoff(
+      Supplier<T> attempt, Consumer<ShardsUnreachableException> holdJob, Runnable prepareRetry) {
+    long failingNanos = 0;
+    int failureCount = 0;
+    for (int attemptIndex = 0; ; attemptIndex++) {
+      long startNanos = System.nanoTime();
+      boolean waitingForWorkers = true;
+      try {
+        return attempt.get();
+      } catch (ShardsUnreachableException e) {
+        holdJob.accept(e);
+      } catch (KeymineException e) {
+        waitingForWorkers =
+            switch (FailureClassifier.classifyFailure(e.getFailure())) {
+              case REASSIGN_WORK, READ_OTHER_REPLICA -> true;
+              case RECOMPUTE_STATE, RETRY_WITH_LESS_MEMORY -> false;
+              case RESTART_TASK, FAIL_JOB -> throw e;
+            };
+        if (failingNanos > MAX_FAILING_TIME.toNanos() && failureCount >= MIN_FAILURE_COUNT) {
+          throw e;
+        }
+        job.statistics.addCount("retries", 1);
+        if (attemptIndex < LOGGED_ATTEMPT_COUNT) {
+          job.log.logMessage("retries after " + e.getCode() + ": " + e.getMessage());
+        }
+      }
+      prepareRetry.run();
+      BACKOFF.sleepBeforeRetry(attemptIndex);
+      failingNanos = waitingForWorkers ? 0 : failingNanos + System.nanoTime() - startNanos;
+      failureCount = waitingForWorkers ? 0 : failureCount + 1;
+    }
+  }
+
+  private void holdJob(ShardsUnreachableException failure) {
+    if (!waitsForShards) {
+      throw new KeymineException(
+          ErrorCode.SHARD_UNAVAILABLE,
+          "No reachable copy of shards " + failure.getShardIds(),
+          failure);
+    }
+    heldForWorkers =
+        !coversAllShards(workers.getMembers()) || !coversAllShards(workers.listReachableWorkers());
+    job.statistics.setUnreachableShards(
+        failure.getShardIds(),
+        !heldForWorkers && !failure.hasIsolatedWorker() && workers.listFailures().isEmpty(),
+        failure.getHoldCauses());
+  }
+
+  private boolean coversAllShards(List<WorkerCapacity> candidates) {
+    Set<String> workerIds = new HashSet<>(WorkerCapacity.listIds(candidates));
+    return job.snapshot.shards().stream()
+        .allMatch(shard ->
+            shard.locations().stream()
+                .anyMatch(location -> workerIds.contains(location.workerId())));
+  }
+
+  private void locateSplits() {
+    source.checkUnchanged();
+    if (located) {
+      return;
+    }
+    List<WorkerCapacity> members = workers.refreshMembers();
+    // Encoding again can take minutes, and the leader would replace a driver that stays held.
+    if (heldForWorkers && coversAllShards(members)) {
+      heldForWorkers = false;
+      job.statistics.clearUnreachableShards();
+    }
+    source.locateSplits(members);
+    located = true;
+    if (!heldForReads) {
+      job.statistics.clearUnreachableShards();
+    }
+    source.checkUnchanged();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.keymine.engine.cluster;
+
+import static dev.keymine.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.WorkerCapacity;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class WorkerRegistryTest {
+  private static final KeymineException TIMEOUT =
+      new KeymineException(ErrorCode.UNAVAILABLE, "timeout");
+  private static final WorkerCapacity W0 = new WorkerCapacity("w0", 2, 400);
+  private static final WorkerCapacity W1 = new WorkerCapacity("w1", 8, 100);
+  private static final WorkerCapacity W2 = new WorkerCapacity("w2", 4, 900);
+
+  private final List<WorkerCapacity> membership = new CopyOnWriteArrayList<>(List.of(W0, W1));
+  private final AtomicBoolean answersPings = new AtomicBoolean();
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final WorkerRegistry workers =
+      new WorkerRegistry(
+          W0,
+          () -> membership,
+          _ -> {
+            if (!answersPings.get()) {
+              throw TIMEOUT;
+            }
+          },
+          nowNanos::get);
+
+  @Test
+  void omitsUnresponsiveWorkerUntilItAnswersPing() throws Exception {
+    workers.reportFailure("w1", TIMEOUT);
+    assertThat(workers.listReducerIds()).containsExactly("w0");
+    assertThat(workers.listFailures()).containsExactly(TIMEOUT);
+
+    answersPings.set(true);
+
+    waitUntil(() -> workers.listReducerIds().equals(List.of("w0", "w1")));
+    assertThat(workers.listFailures()).isEmpty();
+  }
+
+  @Test
+  void keepsWorkerThatHasAnswered() {
+    workers.reportFailure("w1", TIMEOUT.attributeToPeer("w0"));
+    workers.reportFailure("w1", new KeymineException(ErrorCode.STATE_LOST, "lost"));
+
+    assertThat(workers.listReachableIds()).containsExactly("w0", "w1");
+  }
+
+  @Test
+  void excludesReducerFor30Seconds() {
+    workers.excludeReducer("w1");
+    nowNanos.set(Duration.ofSeconds(30).toNanos() - 1);
+    assertThat(workers.listReducerIds()).containsExactly("w0");
+    assertThat(workers.listReachableIds()).containsExactly("w0", "w1");
+
+    nowNanos.incrementAndGet();
+
+    assertThat(workers.listReducerIds()).containsExactly("w0", "w1");
+  }
+
+  @Test
+  void reducesLocallyWithoutOtherReducers() {
+    membership.set(0, W0.withDraining(true));
+    assertThat(workers.listReducerIds()).containsExactly("w1");
+
+    workers.excludeReducer("w1");
+
+    assertThat(workers.listReducerIds()).containsExactly("w0");
+  }
+
+  @Test
+  void skipsWorkersThatDoNotAnswer() {
+    List<String> calledIds = new CopyOnWriteArrayList<>();
+    Function<String, String> call =
+        id -> {
+          calledIds.add(id);
+          if (id.equals("w1")) {
+            throw TIMEOUT;
+          }
+          return id;
+        };
+
+    assertThat(workers.callResponsiveWorkers(List.of("w0", "w1"), 2, call)).containsOnlyKeys("w0");
+    assertThat(workers.callResponsiveWorkers(List.of("w0", "w1"), 2, call)).containsOnlyKeys("w0");
+    assertThat(calledIds).containsExactlyInAnyOrder("w0", "w0", "w1");
+  }
+
+  @Test
+  void throwsOtherFailuresOfCall() {
+    KeymineException full = new KeymineException(ErrorCode.DISK_FULL, "full");
+
+    assertThatThrownBy(() ->
+            workers.callResponsiveWorkers(
+                List.of("w0"),
+                1,
+                _ -> {
+                  throw full;
+                }))
+        .isSameAs(full);
+  }
+
+  @Test
+  void notifiesListenerOfMembershipChanges() throws InterruptedException {
+    BlockingQueue<List<List<WorkerCapacity>>> changes = new LinkedBlockingQueue<>();
+    try (var _ =
+        workers.addMembershipListener(
+            Duration.ofMillis(1), (added, removed) -> changes.add(List.of(added, removed)))) {
+      assertThat(changes.take()).containsExactly(List.of(W0, W1), List.of());
+      membership.add(W2);
+      assertThat(changes.take()).containsExactly(List.of(W2), List.of());
+      workers.reportFailure("w1", TIMEOUT);
+      assertThat(changes.take()).containsExactly(List.of(), List.of(W1));
+      answersPings.set(true);
+      assertThat(changes.take()).containsExactly(List.of(W1), List.of());
+    }
+  }
+}
