@@ -59,6 +59,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [long-jobs](long-jobs.md) | Surviving the loss of a machine during a long job |
 | | [versions](versions.md) | What identifies a build, and what is reused within it |
 | | [snapshot-identity](snapshot-identity.md) | Answering for the right, whole snapshot |
+| | [explicit-series](explicit-series.md) | The baseline of `row_count_change`, and its migration |
 | | [memory-fairness](memory-fairness.md) | Sharing a worker's memory between users |
 | | [small-jobs](small-jobs.md) | Small jobs on a shared cluster |
 | | [many-workers](many-workers.md) | A thousand workers |

@@ -244,11 +244,19 @@ def test_calls_an_approximate_search_complete_only_with_all_levels(client: keymi
     assert client.profile(frame, max_error=1, columns=["a", "b"]).complete
 
 
-def test_lists_a_skipped_rule_among_the_warnings(client: keymine.Client) -> None:
-    snapshot = client.upload(ORDERS, "first-2027-01-01")
-    report = client.check(snapshot, {"row_count_change": {"max_decrease": "1%"}})
+def test_compares_local_tables_with_a_series(client: keymine.Client) -> None:
+    contract = {"row_count_change": {"series": "orders", "max_decrease": "1%"}}
+    snapshot = client.upload(ORDERS, "first-load")
+    series = client.set_series("orders", snapshot)
     client.delete_snapshot(snapshot)
-    assert [check.verdict for check in report.warnings] == ["skipped"]
+    assert series.baseline == keymine.Load("first-load", len(ORDERS))
+    assert client.list_series() == [series]
+    assert not client.check(ORDERS.head(1), contract).passed
+    client.set_series("orders", 1)
+    assert client.check(ORDERS.head(1), contract).passed
+    client.delete_series("orders")
+    with pytest.raises(KeymineError, match="no series 'orders'"):
+        client.check(ORDERS, contract)
 
 
 def test_refuses_a_row_count_change_of_a_local_table(client: keymine.Client) -> None:

@@ -5,6 +5,7 @@ from keymine.errors import KeymineError
 from keymine.joins import ForeignKeys, Inclusion, JoinReport, JoinSide, JoinValue
 from keymine.results import Dependency, Profile
 from keymine.rules import CheckReport, Row, RuleCheck, ViolatingRow, Violations
+from keymine.series import Load, Series
 from keymine.tables import Snapshot, Table
 
 __all__ = [
@@ -17,9 +18,11 @@ __all__ = [
     "JoinSide",
     "JoinValue",
     "KeymineError",
+    "Load",
     "Profile",
     "Row",
     "RuleCheck",
+    "Series",
     "Snapshot",
     "Table",
     "ViolatingRow",

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import math
+import operator
 import os
 import uuid
 import warnings
@@ -17,6 +18,7 @@ from keymine.errors import KeymineError
 from keymine.joins import ForeignKeys, JoinReport, fetch_join_report
 from keymine.results import ApproximateProfile, Profile
 from keymine.rules import CheckReport, Violations, fetch_check_report
+from keymine.series import Series, decode_series
 from keymine.tables import LocalTable, Snapshot, Table, open_stream, open_table_file
 from keymine.transport import JsonObject, Request, Transport
 
@@ -88,12 +90,28 @@ class Client:
 
     def delete_snapshot(self, snapshot: Snapshot) -> None:
         """Deletes ``snapshot`` if it exists. Its results stay."""
-        request = Request("DELETE", ("snapshots", snapshot.name), {"id": snapshot.id})
-        try:
-            self._transport.fetch_json(request)
-        except KeymineError as error:
-            if error.code != "not_found":
-                raise
+        self._delete_if_exists(Request("DELETE", ("snapshots", snapshot.name), {"id": snapshot.id}))
+
+    def list_series(self) -> list[Series]:
+        """Returns your series of ``row_count_change``, or all as an admin, in name order."""
+        response = self._transport.fetch_json(Request("GET", ("series",)))
+        return [decode_series(series) for series in response["series"]]
+
+    def set_series(
+        self, name: str, baseline: Snapshot | int, *, owner: str | None = None
+    ) -> Series:
+        """Creates the series ``name``, or replaces its baseline, with a snapshot or a row count."""
+        body: JsonObject = (
+            {"snapshot": baseline.name, "snapshot_id": baseline.id}
+            if isinstance(baseline, Snapshot)
+            else {"row_count": operator.index(baseline)}
+        )
+        request = Request("PUT", ("series", name), {"owner": owner}, body)
+        return decode_series(self._transport.fetch_json(request))
+
+    def delete_series(self, name: str, *, owner: str | None = None) -> None:
+        """Deletes the series ``name`` if it exists."""
+        self._delete_if_exists(Request("DELETE", ("series", name), {"owner": owner}))
 
     def profile(
         self,
@@ -253,6 +271,13 @@ class Client:
         job = self._run_job(next(iter(tables.values())), options, tables=tables)
         return ForeignKeys(self._transport, job["id"])
 
+    def _delete_if_exists(self, request: Request) -> None:
+        try:
+            self._transport.fetch_json(request)
+        except KeymineError as error:
+            if error.code != "not_found":
+                raise
+
     def _upload_file(
         self, path: Path, name: str, expires: Duration | None, options: Mapping[str, object]
     ) -> Snapshot:
@@ -347,7 +372,6 @@ class Client:
         if isinstance(table, Snapshot):
             yield table
             return
-        # The server knows by this name that row_count_change has no previous snapshot.
         name = f"python-{uuid.uuid4().hex[:12]}"
         if isinstance(table, str) and table.startswith(_SOURCE_SCHEMES):
             snapshot = self._create_temporary_snapshot(name, table)

@@ -10,7 +10,7 @@ import {createActionListener} from '../tasks.js';
 const MAX_WHOLE_GROUP_ROW_COUNT = 100_000;
 
 const CONTRACT_EXAMPLE = `min_rows: 1000
-row_count_change: {max_decrease: 1%}
+row_count_change: {series: orders, max_decrease: 1%}
 not_null: [order_id, {columns: [delivered_at], where: "status = 'delivered'"}]
 keys:
   - {columns: [order_id, line_number], name: order line}

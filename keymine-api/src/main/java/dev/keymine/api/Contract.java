@@ -42,10 +42,20 @@ public record Contract(
 
   /** Returns this contract with what its {@code rowCountChange} is measured from. */
   public Contract withPrevious(@Nullable String snapshotName, @Nullable Long rowCount) {
+    return withBaseline(
+        rowCountChange == null ? null : rowCountChange.series(), snapshotName, rowCount);
+  }
+
+  public Contract withSeries(String seriesName) {
+    return withBaseline(seriesName, null, null);
+  }
+
+  private Contract withBaseline(
+      @Nullable String seriesName, @Nullable String snapshotName, @Nullable Long rowCount) {
     if (rowCountChange == null) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
-          "A previous snapshot or row count applies only to a contract with 'row_count_change'");
+          "A series, previous snapshot or previous row count applies only to a contract with 'row_count_change'");
     }
     return new Contract(
         minRowCount,
@@ -56,6 +66,7 @@ public record Contract(
         new RowCountChange(
             rowCountChange.maxDecrease(),
             rowCountChange.maxIncrease(),
+            seriesName,
             snapshotName,
             rowCount,
             rowCountChange.settings()),

@@ -21,7 +21,7 @@ public record RuleVerdict(
   /** From best to worst. */
   public enum Status {
     PASSED,
-    /** A limit on the change of the row count, without an earlier count. */
+    /** A {@code row_count_change} without a baseline, in a check of a release before 0.5.0. */
     SKIPPED,
     WARNED,
     FAILED

@@ -21,6 +21,7 @@ import dev.keymine.cli.profile.JoinCommand;
 import dev.keymine.cli.profile.ProfileCommand;
 import dev.keymine.cli.profile.ViolationsCommand;
 import dev.keymine.cli.result.ResultCommand;
+import dev.keymine.cli.snapshot.SeriesCommand;
 import dev.keymine.cli.snapshot.SnapshotCommand;
 import dev.keymine.cli.snapshot.UploadCommand;
 import dev.keymine.common.Version;
@@ -140,6 +141,7 @@ public final class Main implements RootCommand {
     subcommands.put("generate", () -> new GenerateCommand());
     subcommands.put("snapshot", () -> new SnapshotCommand());
     subcommands.put("upload", () -> new UploadCommand());
+    subcommands.put("series", () -> new SeriesCommand());
     subcommands.put("job", () -> new JobCommand());
     subcommands.put("result", () -> new ResultCommand());
     subcommands.put("user", () -> new UserCommand());

@@ -381,6 +381,9 @@ class HttpApiTest {
         .contains("keymine_job_queue_wait_seconds{quantile=\"0.5\"}");
     sendExpecting(200, ana, "POST", SNAPSHOTS + "/after/explain", "{'lhs': ['id']}");
     sendExpecting(200, ana, "POST", "/api/v1/download-links", "{'target': '/api/v1/user'}");
+    sendExpecting(200, ana, "PUT", "/api/v1/series/nightly", "{'snapshot': 'after'}");
+    sendExpecting(200, ana, "GET", "/api/v1/series", "");
+    sendExpecting(204, ana, "DELETE", "/api/v1/series/nightly", "");
     sendExpecting(200, ana, "POST", "/api/v1/session", "");
     sendExpecting(204, ana, "DELETE", "/api/v1/session", "");
     sendExpecting(

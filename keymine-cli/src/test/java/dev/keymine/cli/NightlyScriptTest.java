@@ -22,16 +22,15 @@ class NightlyScriptTest {
       assertExitStatus("2027-01-01", 1000, 0);
       assertExitStatus("2027-01-02", 700, 4);
       assertExitStatus("2027-01-03", 700, 4);
-      String name = "shipments-2027-01-03";
       fixture
-          .runCommand(
-              "check",
-              "--snapshot=" + name,
-              "--contract=" + directory.resolve("shipments.yml"),
-              "--previous-snapshot=" + name)
+          .runCommand("series", "set", "shipments", "--snapshot=shipments-2027-01-03")
           .assertSuccess();
       assertExitStatus("2027-01-03", 700, 0);
       assertExitStatus("2027-01-04", 710, 0);
+      assertThat(fixture.runCommand("series", "list").assertSuccess())
+          .containsPattern("shipments +admin +710 rows in shipments-2027-01-04 +-");
+      fixture.runCommand("series", "delete", "shipments").assertSuccess();
+      assertExitStatus("2027-01-05", 710, 2);
     }
   }
 

@@ -402,8 +402,9 @@ class RuleCommandsTest {
   }
 
   @Test
-  void comparesTheRowCountWithTheLastAcceptedSnapshot() throws IOException {
+  void comparesTheRowCountWithTheBaselineOfASeries() throws IOException {
     Path contract = Files.writeString(directory.resolve("growth.yml"), "row_count_change: 10%");
+    fixture.runCommand("series", "set", "growth", "--rows", 19).assertSuccess();
     List<String> reports = new ArrayList<>();
     for (int rowCount : List.of(20, 22, 12, 12, 23, 26)) {
       String name = "growth-2027-01-0" + (reports.size() + 1);
@@ -413,13 +414,14 @@ class RuleCommandsTest {
       fixture
           .runCommand("snapshot", "create", name, "--path", name, "--expect-shards", 1)
           .assertSuccess();
-      CommandResult result = runOnTable("check", true, name, "--contract", contract);
+      CommandResult result =
+          runOnTable("check", true, name, "--contract", contract, "--series", "growth");
       reports.add(
           result.exitStatus() + " " + result.output().replaceAll("(?s) +row_count_change|;.*", ""));
     }
     assertThat(reports)
         .containsExactly(
-            "0 SKIPPED: no previous snapshot was found",
+            "0 passed: 20 rows after 19",
             "0 passed: 22 rows after 20 in growth-2027-01-01",
             "4 FAILED: 12 rows after 22 in growth-2027-01-02",
             "4 FAILED: 12 rows after 22 in growth-2027-01-02",

@@ -115,8 +115,18 @@ class ReleaseFormatTest {
         continue;
       }
       snapshotNames.add(name);
-      String body = ((ObjectNode) stored).deepCopy().retain("snapshot", "options").toString();
-      // A series of snapshots is judged by the earlier checks of the same user.
+      ObjectNode request = ((ObjectNode) stored).deepCopy().retain("snapshot", "options");
+      if (request.at("/options/contract/row_count_change") instanceof ObjectNode rule) {
+        JsonNode previous =
+            api.getJson("/jobs/" + stored.get("id").asText() + "/report")
+                .at("/checks/0/previous_snapshot");
+        // That release skipped the rule on the first snapshot, which is now a refusal.
+        if (previous.isNull()) {
+          continue;
+        }
+        rule.set("previous_snapshot", previous);
+      }
+      String body = request.toString();
       String token =
           fixture
               .readResponse("tokens.json")

@@ -67,7 +67,8 @@ class RestoreHeapTest {
             .map(small -> new Snapshot(small.id(), small.name(), small.schema(), shards))
             .map(large -> new SnapshotRecord(new SnapshotView(large, "admin", List.of(), 0), "x"))
             .toList();
-    Backup.Settings settings = new Backup.Settings(List.of(), Map.of(), 0, List.of(), null);
+    Backup.Settings settings =
+        new Backup.Settings(List.of(), Map.of(), 0, List.of(), null, List.of());
     try (ZipOutputStream archive = new ZipOutputStream(Files.newOutputStream(file))) {
       archive.putNextEntry(new ZipEntry(BackupEntries.MANIFEST));
       archive.putNextEntry(new ZipEntry(BackupEntries.STATE));

@@ -27,6 +27,11 @@ public abstract class ListCommand extends ClientCommand {
     return request;
   }
 
+  /** Returns a listed object with its fields as the table shows them. */
+  protected JsonObject formatFields(JsonObject object) {
+    return object;
+  }
+
   @Override
   protected final int execute(ApiClient client) throws IOException {
     JsonObject response = client.send(addParameters(ApiRequest.create("GET", listName)));
@@ -34,7 +39,9 @@ public abstract class ListCommand extends ClientCommand {
         .printLine(
             json
                 ? response.format()
-                : TextTable.formatObjects(response.getObjects(listName), fieldNames));
+                : TextTable.formatObjects(
+                    response.getObjects(listName).stream().map(this::formatFields).toList(),
+                    fieldNames));
     if (!json && response.hasValue("next_page_token")) {
       getEnvironment()
           .printMessage("More follow; add --page-token " + response.getString("next_page_token"));

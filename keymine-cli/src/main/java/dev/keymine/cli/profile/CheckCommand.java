@@ -61,10 +61,16 @@ public final class CheckCommand extends BaseCommand {
   private Map<String, String> tables = new LinkedHashMap<>();
 
   @Option(
+      names = "--series",
+      paramLabel = "NAME",
+      description = "The series of row_count_change, instead of the one in the contract.")
+  private @Nullable String seriesName;
+
+  @Option(
       names = "--previous-snapshot",
       paramLabel = "NAME",
       description =
-          "What row_count_change compares with. Default: the last accepted snapshot of the same series.")
+          "What row_count_change compares with. The check then neither uses nor changes a series.")
   private @Nullable String previousSnapshot;
 
   @Option(
@@ -132,13 +138,16 @@ public final class CheckCommand extends BaseCommand {
         previousRowCount == null || previousRowCount >= 0,
         "--previous-rows must not be negative: " + previousRowCount);
     Contract contract = Objects.requireNonNull(Objects.requireNonNull(options.task()).contract());
+    if (seriesName != null) {
+      contract = contract.withSeries(seriesName);
+    }
     if (previousSnapshot != null || previousRowCount != null) {
       contract = contract.withPrevious(previousSnapshot, previousRowCount);
     }
     JobOptions result = options.withTask(RuleTask.ofContract(contract));
     OptionChecks.require(
         !job.isLocal() || result.findUnresolvedChange() == null,
-        "row_count_change: a previous snapshot needs --snapshot NAME; with PATH, pass --previous-rows");
+        "row_count_change: a series or a previous snapshot needs --snapshot NAME; with PATH, pass --previous-rows");
     return result;
   }
 

@@ -1,7 +1,7 @@
 package dev.keymine.cli.profile;
 
 import dev.keymine.api.JobType;
-import dev.keymine.api.snapshot.SeriesName;
+import dev.keymine.api.snapshot.VersionedName;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.result.TableFileName;
 import dev.keymine.client.format.ColumnLists;
@@ -84,7 +84,7 @@ public final class ForeignKeysCommand extends TablesCommand {
             .map(source ->
                 arePaths(sources)
                     ? TableFileName.parse(source).getFirstCandidate()
-                    : SeriesName.parseName(source).tableName())
+                    : VersionedName.parseName(source).tableName())
             .toList();
     ReportFormat reportFormat = ReportFormat.parse(json ? "json" : format, JobType.FOREIGN_KEYS);
     boolean exportsTableNames =

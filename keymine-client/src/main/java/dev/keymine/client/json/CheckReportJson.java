@@ -49,19 +49,15 @@ final class CheckReportJson {
   }
 
   private static JsonObject encodeChange(RowCountChange change, long rowCount) {
-    long previousCount = Objects.requireNonNullElse(change.previousRowCount(), rowCount);
+    long previousCount = Objects.requireNonNull(change.previousRowCount());
     ErrorLimit limit = change.findLimit(previousCount, rowCount);
-    JsonObject check =
-        createCheck(
-                RuleVerdict.ROW_COUNT_CHANGE_KIND,
-                change.settings(),
-                limit == null ? 0 : Math.abs(rowCount - previousCount),
-                limit == null ? 0 : limit.resolveRowCount(previousCount))
-            .set("previous_snapshot", change.previousSnapshot())
-            .set("previous_row_count", change.previousRowCount());
-    return change.previousRowCount() == null
-        ? check.set("verdict", RuleVerdict.Status.SKIPPED)
-        : check;
+    return createCheck(
+            RuleVerdict.ROW_COUNT_CHANGE_KIND,
+            change.settings(),
+            limit == null ? 0 : Math.abs(rowCount - previousCount),
+            limit == null ? 0 : limit.resolveRowCount(previousCount))
+        .set("previous_snapshot", change.previousSnapshot())
+        .set("previous_row_count", change.previousRowCount());
   }
 
   private static JsonObject encodeRule(RuleReport.RuleCheck check, boolean forbidsNulls) {

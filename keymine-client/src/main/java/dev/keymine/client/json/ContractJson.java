@@ -190,10 +190,17 @@ public final class ContractJson {
 
   private static RowCountChange decodeChange(JsonObject change) {
     change.allowOnly(
-        "max_decrease", "max_increase", "previous_snapshot", "previous_rows", "name", "severity");
+        "max_decrease",
+        "max_increase",
+        "series",
+        "previous_snapshot",
+        "previous_rows",
+        "name",
+        "severity");
     return new RowCountChange(
         change.hasValue("max_decrease") ? decodeLimit(change, "max_decrease") : null,
         change.hasValue("max_increase") ? decodeLimit(change, "max_increase") : null,
+        change.findString("series"),
         change.findString("previous_snapshot"),
         change.hasValue("previous_rows")
             ? decodeRowCount("previous_rows", change.get("previous_rows"))
@@ -267,6 +274,7 @@ public final class ContractJson {
         new JsonObject()
             .set("max_decrease", change.maxDecrease() == null ? null : change.maxDecrease().text())
             .set("max_increase", change.maxIncrease() == null ? null : change.maxIncrease().text())
+            .set("series", change.series())
             .set("previous_snapshot", change.previousSnapshot())
             .set("previous_rows", change.previousRowCount()),
         change.settings());

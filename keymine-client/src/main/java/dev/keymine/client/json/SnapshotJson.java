@@ -1,11 +1,11 @@
 package dev.keymine.client.json;
 
-import dev.keymine.api.snapshot.SeriesName;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
 import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.api.snapshot.Upload;
+import dev.keymine.api.snapshot.VersionedName;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.spi.CsvDialect;
@@ -42,7 +42,7 @@ public final class SnapshotJson {
     return new JsonObject()
         .set("id", snapshot.id())
         .set("name", snapshot.name())
-        .set("table_name", SeriesName.parseName(snapshot.name()).tableName())
+        .set("table_name", VersionedName.parseName(snapshot.name()).tableName())
         .set("owner", view.owner())
         .set("readers", view.readers())
         .set("created_at", JobJson.formatTime(view.createTimeMillis()))

@@ -62,6 +62,7 @@ final class ApiHandler extends Handler.Abstract {
     sessions = new PageSessions(service::getLeaderTerm, System::nanoTime);
     routes.addAll(new MonitoringRoutes(service, metrics).listRoutes());
     routes.addAll(new SnapshotRoutes(service).listRoutes());
+    routes.addAll(new SeriesRoutes(service).listRoutes());
     routes.addAll(new JobRoutes(service).listRoutes());
     routes.addAll(new ResultRoutes(service).listRoutes());
     routes.add(Route.create("POST", "/download-links", this::createDownloadLink));

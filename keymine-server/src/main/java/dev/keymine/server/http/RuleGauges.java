@@ -39,7 +39,7 @@ final class RuleGauges {
         continue;
       }
       ruleCountsByOwner.merge(table.owner(), table.verdicts().size(), Integer::sum);
-      Labels tableLabels = Labels.of("owner", table.owner(), "table", table.seriesName());
+      Labels tableLabels = Labels.of("owner", table.owner(), "table", table.tableName());
       times.dataPoint(createPoint(tableLabels, table.finishTimeMillis() / 1e3));
       labelVerdicts(tableLabels, table.verdicts())
           .forEach((labels, verdict) -> {

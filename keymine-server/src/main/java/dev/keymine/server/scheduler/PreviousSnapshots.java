@@ -1,21 +1,20 @@
 package dev.keymine.server.scheduler;
 
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.RowCountChange;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.auth.SnapshotAccess;
-import dev.keymine.server.state.BaselineSelector;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
-import dev.keymine.server.state.RowCountBaseline;
-import dev.keymine.server.state.TermLog;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.Snapshot;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,16 +27,17 @@ final class PreviousSnapshots {
   private PreviousSnapshots() {}
 
   /** Returns the job's options, with the row count that its contract compares with. */
-  static JobOptions addPreviousRowCount(ClusterState state, TermLog log, JobSubmission job) {
-    RowCountBaseline baseline = job.baseline();
-    if (baseline == null) {
-      // Release 0.3.0 queued checks without one. A revoked owner keeps the access of its name.
-      User owner =
-          Objects.requireNonNullElse(
-              findOwner(state, job), new User(job.owner(), false, false, List.of()));
-      baseline = BaselineSelector.selectBaseline(state, log::readReport, owner, job);
+  static JobOptions addPreviousRowCount(JobSubmission job) {
+    RowCountChange rule = job.options().findUnresolvedChange();
+    if (rule == null) {
+      return job.options();
     }
-    return baseline == null ? job.options() : baseline.resolveOptions(job.options());
+    if (job.baseline() == null || rule.lacksBaseline()) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          "An earlier release queued this check without an explicit baseline for row_count_change. Submit it again with a series, --previous-snapshot or --previous-rows");
+    }
+    return job.baseline().resolveOptions(job.options());
   }
 
   private static @Nullable User findOwner(ClusterState state, JobSubmission job) {

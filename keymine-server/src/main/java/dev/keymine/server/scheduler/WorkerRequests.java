@@ -145,7 +145,7 @@ public final class WorkerRequests {
     return new JobSpecification(
         new JobTag(job.getId(), request.driver().epoch(), submission.owner(), options.priority()),
         snapshot,
-        PreviousSnapshots.addPreviousRowCount(state, log, submission)
+        PreviousSnapshots.addPreviousRowCount(submission)
             .addProfiledKeys(submission.profiledKeys()),
         options.timeoutMillis() == 0
             ? 0

@@ -1,10 +1,11 @@
 package dev.keymine.server.service;
 
 import dev.keymine.api.JobState;
+import dev.keymine.api.RowCountChange;
 import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.cluster.WorkerReport;
-import dev.keymine.api.snapshot.SeriesName;
+import dev.keymine.api.snapshot.VersionedName;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.auth.SnapshotAccess;
 import dev.keymine.server.state.ClusterState;
@@ -56,13 +57,14 @@ public record ClusterMetrics(
       long finishTimeMillis) {}
 
   /**
-   * A user's latest check of any snapshot of one series.
+   * A user's latest check of any snapshot of one table.
    *
+   * @param tableName the series of the check, or else its snapshot's name without the version
    * @param accesses of each snapshot that the verdicts describe
    */
   public record CheckedTable(
       String owner,
-      String seriesName,
+      String tableName,
       long finishTimeMillis,
       List<RuleVerdict> verdicts,
       List<SnapshotAccess> accesses) {}
@@ -121,13 +123,17 @@ public record ClusterMetrics(
     Map<List<String>, CheckedTable> tables = new LinkedHashMap<>();
     for (JobRecord check : checks.listChecks()) {
       JobSubmission job = check.submission();
-      String seriesName = SeriesName.parseName(job.snapshotName()).tableName();
+      RowCountChange rule = job.options().findRowCountChange();
+      String tableName =
+          rule != null && rule.series() != null
+              ? rule.series()
+              : VersionedName.parseName(job.snapshotName()).tableName();
       tables.computeIfAbsent(
-          List.of(job.owner(), seriesName),
+          List.of(job.owner(), tableName),
           _ ->
               new CheckedTable(
                   job.owner(),
-                  seriesName,
+                  tableName,
                   check.finishTimeMillis(),
                   check.listVerdicts(),
                   Stream.concat(

@@ -128,6 +128,9 @@ public interface ClusterService {
   /** For the owner and admins. Deletes a final job with its result, or throws {@code CONFLICT}. */
   void deleteJob(User caller, String jobId);
 
+  /** Returns the operations on series, for one request. */
+  SeriesOperations getSeriesOperations();
+
   /**
    * Returns the local result file of a complete or partial job, verified against its checksum.
    * Throws {@code CONFLICT} for a job in any other state.

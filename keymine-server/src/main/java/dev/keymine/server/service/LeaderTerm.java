@@ -8,6 +8,8 @@ import dev.keymine.server.scheduler.Scheduler;
 import dev.keymine.server.scheduler.WorkerRequests;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.TermLog;
+import dev.keymine.server.state.migration.CheckReportMigration;
+import dev.keymine.server.state.migration.SeriesMigration;
 
 /** The state that a coordinator has only while it is the leader of one term. */
 record LeaderTerm(
@@ -18,12 +20,14 @@ record LeaderTerm(
     SnapshotOperations snapshots,
     UploadOperations uploads,
     BackupOperations backups,
+    SeriesOperations series,
     CoordinatorProbe coordinators,
     JobViews jobViews) {
   /** Starts from the replicated state, once that has every command of the earlier terms. */
   static LeaderTerm start(
       ClusterState state, TermLog log, Transport transport, Runnable changeListener) {
     log.awaitReadBarrier();
+    migrateState(state, log);
     WorkerDirectory directory =
         new WorkerDirectory(
             log.store().getClusterId(),
@@ -35,7 +39,6 @@ record LeaderTerm(
     Scheduler scheduler =
         new Scheduler(state, log, directory, new JobExpiry(state, log)::startExpiry);
     SnapshotOperations snapshots = new SnapshotOperations(state, log, transport, directory);
-    new OlderChecks(state, log).startAddingVerdicts();
     WorkerRequests workerRequests = new WorkerRequests(state, log, transport, directory);
     return new LeaderTerm(
         log,
@@ -46,7 +49,14 @@ record LeaderTerm(
         UploadOperations.start(
             state, log, transport, directory, snapshots, workerRequests.getDriverUploads()),
         new BackupOperations(state, log),
+        new SeriesOperations(state, log),
         new CoordinatorProbe(transport),
         new JobViews(state, directory, scheduler));
+  }
+
+  /** Converts what an earlier release, or the restore of its backup, has added to the state. */
+  static void migrateState(ClusterState state, TermLog log) {
+    SeriesMigration.migrateState(state, log);
+    new CheckReportMigration(state, log).startMigration();
   }
 }

@@ -28,7 +28,6 @@ import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.auth.SnapshotAccess;
 import dev.keymine.server.config.CoordinatorConfig;
 import dev.keymine.server.scheduler.JobViews;
-import dev.keymine.server.state.BaselineSelector;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobRecord;
@@ -238,7 +237,7 @@ public final class ReplicatedClusterService implements ClusterService {
     if (repeated != null) {
       return term.jobViews().createView(repeated, caller);
     }
-    // A check would not see the passes and failures that the restore has yet to add.
+    // A check would not see the series that the restore has yet to add.
     state.checkRestoreFinished("no job can be submitted");
     if (options.previous() != null && !options.previous().equals(JobOptions.NO_PREVIOUS)) {
       checkReader(caller, getVisibleJob(caller, options.previous()).submission());
@@ -259,10 +258,7 @@ public final class ReplicatedClusterService implements ClusterService {
                 options,
                 submitTimeMillis)
             .bindSnapshots(snapshots, new ProfiledKeys(state, store).findKeys(snapshots, options));
-    new OlderChecks(state, term.log()).addSeriesVerdicts(submission);
-    submission =
-        submission.withBaseline(
-            BaselineSelector.selectBaseline(state, term.log()::readReport, caller, submission));
+    submission = term.series().bindBaseline(caller, submission);
     Command command = new Command.SubmitJob(submission, findUnreadableResults(submission));
     String jobId = term.log().quota().admitJob(submission, () -> term.log().submitCommand(command));
     LOGGER.log(
@@ -321,9 +317,13 @@ public final class ReplicatedClusterService implements ClusterService {
 
   @Override
   public void deleteJob(User caller, String jobId) {
-    TermLog log = awaitRestoredState().log();
-    log.submitCommand(new OlderChecks(state, log).prepareDeletion(caller, jobId));
+    awaitRestoredState().log().submitCommand(new Command.DeleteJob(caller, jobId, null));
     LOGGER.log(Level.INFO, "job=%s deleted by %s".formatted(jobId, caller.name()));
+  }
+
+  @Override
+  public SeriesOperations getSeriesOperations() {
+    return awaitCurrentState().series();
   }
 
   @Override
@@ -352,7 +352,7 @@ public final class ReplicatedClusterService implements ClusterService {
                   jobId, views.createView(job, caller).state().name().toLowerCase(Locale.ROOT)));
     }
     JobSubmission submission = job.submission();
-    checkBaselineReader(caller, job);
+    getTerm().series().checkBaselineReader(caller, job);
     JobType type = submission.options().getType();
     if (type == JobType.CHECK || type == JobType.VIOLATIONS) {
       recordRowAccess(
@@ -446,7 +446,7 @@ public final class ReplicatedClusterService implements ClusterService {
   public void restoreBackup(User caller, InputStream content) {
     Permissions.checkAdmin(caller);
     awaitCurrentState().backups().restoreBackup(content);
-    new OlderChecks(state, getTerm().log()).startAddingVerdicts();
+    LeaderTerm.migrateState(state, getTerm().log());
     LOGGER.log(Level.INFO, "backup restored by " + caller.name());
   }
 
@@ -548,17 +548,6 @@ public final class ReplicatedClusterService implements ClusterService {
         (job.referencedSnapshots().isEmpty() ? "the" : "every") + " snapshot of job " + job.id();
     for (SnapshotBinding snapshot : job.listSnapshots()) {
       Permissions.checkReader(caller, subject, state.getAccess(job, snapshot));
-    }
-  }
-
-  /** The report of a check tells the name and the row count of the previous snapshot. */
-  private void checkBaselineReader(User caller, JobRecord job) {
-    SnapshotAccess access =
-        job.submission().baseline() == null
-            ? new OlderChecks(state, getTerm().log()).findPreviousAccess(job)
-            : state.findBaselineAccess(job.submission());
-    if (access != null) {
-      Permissions.checkReader(caller, "the previous snapshot of job " + job.getId(), access);
     }
   }
 

@@ -120,7 +120,7 @@ final class SnapshotOperations {
     String snapshotId =
         log.submitCommand(
             new Command.DeleteSnapshot(
-                caller, name, view.snapshot().id(), /* keepsRowCount= */ true, onlyIfUnused));
+                caller, name, view.snapshot().id(), /* keepsRowCount= */ null, onlyIfUnused));
     if (view.upload() != null) {
       for (ShardLocation location : view.snapshot().shards().getFirst().locations()) {
         deleteUpload(location.workerId(), view.upload());

@@ -20,7 +20,8 @@ public record Backup(
       Map<String, SnapshotAccess> deletedSnapshots,
       int declaredWorkerCount,
       List<RowAccess> auditLog,
-      SeriesHistory.@Nullable Image seriesHistory) {
+      @Nullable LegacySeriesHistory seriesHistory,
+      @Nullable List<SeriesRecord> series) {
     /**
      * Omits {@code storedEntries}, which a cluster keeps when its snapshots and jobs are deleted.
      */
@@ -30,7 +31,8 @@ public record Backup(
           deletedSnapshots,
           declaredWorkerCount,
           auditLog.stream().filter(entry -> !storedEntries.contains(entry)).toList(),
-          seriesHistory);
+          seriesHistory,
+          series);
     }
   }
 

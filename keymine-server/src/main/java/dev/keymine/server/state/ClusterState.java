@@ -56,14 +56,14 @@ public final class ClusterState implements ReplicatedState {
   @GuardedBy("this")
   private final Map<String, SnapshotRecord> snapshots = new TreeMap<>();
 
-  /** By snapshot id. Each deletion of a snapshot removes the entries that no job refers to. */
+  /** By snapshot id. Each deletion of a snapshot removes the entries that nothing refers to. */
   private final Map<String, SnapshotAccess> deletedSnapshots = new TreeMap<>();
 
   /** The latest uploads that this state has begun or restored, deleted or not, oldest first. */
   private final SequencedSet<String> knownUploadIds = new LinkedHashSet<>();
 
   private JobTable jobs = new JobTable();
-  private SeriesHistory seriesHistory = new SeriesHistory();
+  private SeriesTable series = new SeriesTable();
   private long version;
 
   private final Deque<RowAccess> auditLog = new ArrayDeque<>();
@@ -100,7 +100,8 @@ public final class ClusterState implements ReplicatedState {
               listRowAccesses(),
               restore,
               List.copyOf(knownUploadIds),
-              getSeriesHistory(),
+              series.findLegacyHistory(),
+              series.listSeries(),
               sizeUnconfirmed);
     }
     StateCodec.writeValue(image, output);
@@ -128,8 +129,8 @@ public final class ClusterState implements ReplicatedState {
       auditLog.addAll(Objects.requireNonNullElse(image.auditLog(), List.of()));
       deletedSnapshots.clear();
       deletedSnapshots.putAll(Objects.requireNonNullElse(image.deletedSnapshots(), Map.of()));
-      seriesHistory = new SeriesHistory();
-      seriesHistory.addImage(image.seriesHistory());
+      series = new SeriesTable();
+      series.addStoredSeries(image.series(), image.seriesHistory());
       jobs = new JobTable();
       image.jobs().forEach(jobs::putJob);
     }
@@ -287,27 +288,27 @@ public final class ClusterState implements ReplicatedState {
 
   /** The same for any of its snapshots. */
   public synchronized SnapshotAccess getAccess(JobSubmission job, SnapshotBinding binding) {
-    return findSnapshot(binding) != null
-        ? SnapshotAccess.of(getSnapshot(binding.name()))
-        : deletedSnapshots.getOrDefault(binding.id(), new SnapshotAccess(job.owner(), List.of()));
+    return getAccess(job.owner(), binding);
   }
 
-  /**
-   * Returns who may read the snapshot that {@code job} compares its row count with, or null if it
-   * has recorded none. If a restore has added a deleted one again, its current readers count.
-   */
-  public synchronized @Nullable SnapshotAccess findBaselineAccess(JobSubmission job) {
-    SnapshotBinding binding = job.baseline() == null ? null : job.baseline().snapshot();
-    if (binding == null) {
-      return null;
+  /** The same for a snapshot that a job or a series of {@code owner} refers to. */
+  public synchronized SnapshotAccess getAccess(String owner, SnapshotBinding binding) {
+    if (findSnapshot(binding) != null) {
+      return SnapshotAccess.of(getSnapshot(binding.name()));
     }
-    SeriesHistory.Member deleted =
-        findSnapshot(binding) == null ? seriesHistory.findDeletedSnapshot(binding.id()) : null;
-    return deleted == null ? getAccess(job, binding) : deleted.access();
+    SnapshotAccess access = deletedSnapshots.get(binding.id());
+    return access != null ? access : series.getLegacyAccess(binding.id(), owner);
   }
 
-  synchronized SeriesHistory.Image getSeriesHistory() {
-    return seriesHistory.createImage();
+  /** Returns who may read the snapshot that {@code job} compares its row count with, if any. */
+  public synchronized @Nullable SnapshotAccess findBaselineAccess(JobSubmission job) {
+    SnapshotBinding binding = job.findBaselineSnapshot();
+    return binding == null ? null : getAccess(job, binding);
+  }
+
+  /** Applies a {@code query} that does not change the table. */
+  public synchronized <T extends @Nullable Object> T readSeries(Function<SeriesTable, T> query) {
+    return query.apply(series);
   }
 
   /** Returns the digest of snapshot {@code name} if it is in {@code digests}, or else the first. */
@@ -354,7 +355,7 @@ public final class ClusterState implements ReplicatedState {
     return new OpenBackup(backup, jobs.listActiveJobs(), findUnfinishedRestoreId());
   }
 
-  synchronized @Nullable String findUnfinishedRestoreId() {
+  public synchronized @Nullable String findUnfinishedRestoreId() {
     return restore == null || restore.finished() ? null : restore.backupId();
   }
 
@@ -391,7 +392,8 @@ public final class ClusterState implements ReplicatedState {
             accessById,
             declaredWorkerCount,
             listRowAccesses(),
-            getSeriesHistory()));
+            series.findLegacyHistory(),
+            series.listSeries()));
   }
 
   /**
@@ -464,7 +466,7 @@ public final class ClusterState implements ReplicatedState {
             deleteSnapshot(
                 caller, name, expectedId, Objects.requireNonNullElse(onlyIfUnused, false));
         if (Objects.requireNonNullElse(keepsRowCount, false)) {
-          seriesHistory.addDeletedSnapshot(SeriesHistory.Member.of(view));
+          series.updateLegacyHistory(history -> history.addDeletedSnapshot(view));
         }
         return snapshotId;
       }
@@ -479,15 +481,21 @@ public final class ClusterState implements ReplicatedState {
         StoredResult saved = jobs.getCurrentJob(driver).result();
         boolean keepsLevels = Objects.requireNonNullElse(keepsSavedLevels, false);
         jobs.commitResult(driver, keepsLevels ? result.keepSavedLevels(saved) : result, timeMillis);
-        seriesHistory.addPass(jobs.getJob(driver.jobId()));
+        series.recordResult(jobs.getJob(driver.jobId()));
       }
       case Command.AddVerdicts(var jobId, var verdicts) -> jobs.addVerdicts(jobId, verdicts);
       case Command.FailJob(var driver, var reason, var message, var timeMillis) ->
           jobs.putJob(jobs.getCurrentJob(driver).failJob(reason, message, timeMillis));
       case Command.CancelJob(var caller, var jobId, var timeMillis) ->
           jobs.cancelJob(caller, jobId, timeMillis);
-      case Command.DeleteJob(var caller, var jobId, var keepsVerdict, var olderFailure) ->
-          seriesHistory.addDeletedJob(jobs.deleteJob(caller, jobId), keepsVerdict, olderFailure);
+      case Command.DeleteJob(var caller, var jobId, var olderFailure) -> {
+        jobs.deleteJob(caller, jobId);
+        series.addLegacyFailure(olderFailure);
+      }
+      case Command.AddBaseline(var jobId, var baseline) -> jobs.addBaseline(jobId, baseline);
+      case Command.SetSeries(var record) -> series.putSeries(record);
+      case Command.DeleteSeries(var owner, var name) -> series.deleteSeries(owner, name);
+      case Command.MigrateSeries result -> deletedSnapshots.putAll(series.finishMigration(result));
     }
     return "";
   }
@@ -538,7 +546,7 @@ public final class ClusterState implements ReplicatedState {
         }
       }
       deletedSnapshots.putAll(settings.deletedSnapshots());
-      seriesHistory.addImage(settings.seriesHistory());
+      series.addStoredSeries(settings.series(), settings.seriesHistory());
       sizeUnconfirmed = distrustsSize && getConfirmedWorkerCount() == 0;
       declaredWorkerCount = Math.max(declaredWorkerCount, settings.declaredWorkerCount());
       settings.auditLog().forEach(this::recordRowAccess);
@@ -574,13 +582,7 @@ public final class ClusterState implements ReplicatedState {
     }
     snapshots.remove(name);
     deletedSnapshots.put(view.snapshot().id(), SnapshotAccess.of(view));
-    deletedSnapshots
-        .keySet()
-        .retainAll(
-            jobs.listJobs().stream()
-                .flatMap(job -> job.submission().listSnapshots().stream())
-                .map(SnapshotBinding::id)
-                .collect(Collectors.toSet()));
+    deletedSnapshots.keySet().retainAll(series.collectSnapshotIds(jobs));
     return view.snapshot().id();
   }
 
@@ -591,10 +593,7 @@ public final class ClusterState implements ReplicatedState {
             ErrorCode.NOT_FOUND, "Snapshot '" + binding.name() + "' has been deleted");
       }
     }
-    String jobId = jobs.submitJob(submission, unreadableFileIds);
-    if (jobId.equals(submission.id())) {
-      seriesHistory.addSubmittedJob(jobs.getJob(jobId), this);
-    }
-    return jobId;
+    SnapshotView snapshot = getSnapshot(submission.snapshotName());
+    return series.submitJob(jobs, submission, snapshot, unreadableFileIds);
   }
 }

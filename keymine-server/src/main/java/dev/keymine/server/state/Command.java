@@ -1,14 +1,17 @@
 package dev.keymine.server.state;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.keymine.api.RowAccess;
 import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.server.auth.SnapshotAccess;
 import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.protocol.WorkerRegistration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +48,8 @@ public sealed interface Command {
    * Returns the snapshot's id.
    *
    * @param expectedId if given, any other snapshot of that name is {@code NOT_FOUND}
-   * @param keepsRowCount whether the snapshot enters the {@link SeriesHistory}; null in older log
-   *     entries
+   * @param keepsRowCount true only in the log entries of release 0.4.0, whose snapshot enters the
+   *     {@link LegacySeriesHistory}
    * @param onlyIfUnused whether a finished job prevents the deletion too; null in older log entries
    */
   record DeleteSnapshot(
@@ -57,7 +60,7 @@ public sealed interface Command {
       @Nullable Boolean onlyIfUnused)
       implements Command {
     public DeleteSnapshot(User caller, String name, @Nullable String expectedId) {
-      this(caller, name, expectedId, true, false);
+      this(caller, name, expectedId, null, false);
     }
 
     public DeleteSnapshot(User caller, String name) {
@@ -98,6 +101,9 @@ public sealed interface Command {
   /** Completes a check that a release before 0.3.0 stored. A deleted job is skipped. */
   record AddVerdicts(String jobId, List<RuleVerdict> verdicts) implements Command {}
 
+  /** Completes a check that a release before 0.4.0 stored. A deleted job is skipped. */
+  record AddBaseline(String jobId, RowCountBaseline baseline) implements Command {}
+
   record FailJob(DriverId driver, String reason, String message, long timeMillis)
       implements Command {}
 
@@ -106,20 +112,25 @@ public sealed interface Command {
   /**
    * Deletes a finished job.
    *
-   * @param keepsVerdict whether a check's verdict enters the {@link SeriesHistory}; null in older
-   *     log entries
-   * @param olderFailure see {@link OlderFailure#readFailure}
+   * @param olderFailure only in the log entries of release 0.4.0
    */
+  @JsonIgnoreProperties("keepsVerdict")
   record DeleteJob(
-      User caller,
-      String jobId,
-      @Nullable Boolean keepsVerdict,
-      @Nullable OlderFailure olderFailure)
-      implements Command {
-    public DeleteJob(User caller, String jobId, @Nullable OlderFailure olderFailure) {
-      this(caller, jobId, true, olderFailure);
-    }
-  }
+      User caller, String jobId, LegacySeriesHistory.@Nullable DeletedFailure olderFailure)
+      implements Command {}
+
+  /** Creates or replaces a series. */
+  record SetSeries(SeriesRecord series) implements Command {}
+
+  record DeleteSeries(String owner, String name) implements Command {}
+
+  /**
+   * Replaces the {@link LegacySeriesHistory}. A series that exists is kept.
+   *
+   * @param deletedSnapshots who may read the baselines of stored checks, by snapshot id
+   */
+  record MigrateSeries(List<SeriesRecord> series, Map<String, SnapshotAccess> deletedSnapshots)
+      implements Command {}
 
   record RecordRowAccess(RowAccess access) implements Command {}
 

@@ -107,6 +107,17 @@ public record JobRecord(
     return new JobRecord(submission, JobState.CANCELLED, execution, result, null, null, timeMillis);
   }
 
+  JobRecord withBaseline(RowCountBaseline baseline) {
+    return new JobRecord(
+        submission.withBaseline(baseline),
+        state,
+        execution,
+        result,
+        reason,
+        message,
+        finishTimeMillis);
+  }
+
   JobRecord withVerdicts(List<RuleVerdict> verdicts) {
     StoredResult stored = Objects.requireNonNull(result);
     return new JobRecord(

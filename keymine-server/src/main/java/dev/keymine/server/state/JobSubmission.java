@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param referencedSnapshots the other snapshots that the job's task names
  * @param profiledKeys of a search for foreign keys, those that its tables' profiles had at the
  *     submit
- * @param baseline null unless the job has a {@code row_count_change}, and before release 0.4.0
+ * @param baseline null unless the job has a {@code row_count_change}. For a check of an earlier
+ *     release than 0.4.0, also null until its report is migrated
  */
 public record JobSubmission(
     String id,
@@ -187,6 +188,11 @@ public record JobSubmission(
     return Stream.concat(
             Stream.of(new SnapshotBinding(snapshotName, snapshotId)), referencedSnapshots.stream())
         .toList();
+  }
+
+  /** Returns the snapshot whose row count the job compares with, or null. */
+  public @Nullable SnapshotBinding findBaselineSnapshot() {
+    return baseline == null ? null : baseline.snapshot();
   }
 
   /** Returns the {@link #resultKey} of the same options on another snapshot of the same schema. */

@@ -132,18 +132,22 @@ public final class JobTable {
         .toList();
   }
 
+  /** Returns the job that {@code submission} repeats, or null. */
+  @Nullable JobRecord findSubmittedJob(JobSubmission submission) {
+    return jobs.containsKey(submission.id())
+        ? jobs.get(submission.id())
+        : findRepeatedRequest(
+            submission.owner(),
+            submission.requestId(),
+            submission.snapshotName(),
+            submission.snapshotId(),
+            submission.options(),
+            other -> other.referencedSnapshots().equals(submission.referencedSnapshots()));
+  }
+
   /** Returns the id of the job that stands for {@code submission}. */
   String submitJob(JobSubmission submission, List<String> unreadableFileIds) {
-    JobRecord existing =
-        jobs.containsKey(submission.id())
-            ? jobs.get(submission.id())
-            : findRepeatedRequest(
-                submission.owner(),
-                submission.requestId(),
-                submission.snapshotName(),
-                submission.snapshotId(),
-                submission.options(),
-                other -> other.referencedSnapshots().equals(submission.referencedSnapshots()));
+    JobRecord existing = findSubmittedJob(submission);
     if (existing != null) {
       return existing.getId();
     }
@@ -225,6 +229,11 @@ public final class JobTable {
     jobs.computeIfPresent(jobId, (_, job) -> job.withVerdicts(verdicts));
   }
 
+  void addBaseline(String jobId, RowCountBaseline baseline) {
+    jobs.computeIfPresent(
+        jobId, (_, job) -> job.submission().baseline() == null ? job.withBaseline(baseline) : job);
+  }
+
   void cancelJob(User caller, String jobId, long timeMillis) {
     JobRecord job = getOwnedJob(caller, jobId);
     if (!job.state().isFinal()) {
@@ -232,7 +241,7 @@ public final class JobTable {
     }
   }
 
-  JobRecord deleteJob(User caller, String jobId) {
+  void deleteJob(User caller, String jobId) {
     JobRecord job = getOwnedJob(caller, jobId);
     if (!job.state().isFinal()) {
       throw new KeymineException(
@@ -252,7 +261,6 @@ public final class JobTable {
     if (equalJobIds != null && equalJobIds.remove(jobId) && equalJobIds.isEmpty()) {
       reusableJobIdsByResultKey.remove(submission.resultKey());
     }
-    return job;
   }
 
   /** The only write of a job's state. */

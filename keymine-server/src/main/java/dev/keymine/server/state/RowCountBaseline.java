@@ -11,21 +11,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a check's {@code row_count_change} compares with. It is fixed when the check is submitted.
  *
- * @param snapshot null if the contract states the row count, or if there is none
- * @param rowCount null for the first snapshot of a series
- * @param approvals what the submit adds to the {@link SeriesHistory}: the use of {@code snapshot}
- *     as the baseline of these limits, and an acceptance
+ * @param snapshot null for a row count that a user has stated
+ * @param rowCount null if a release before 0.5.0 skipped the rule
+ * @param approvals empty except in the checks of release 0.4.0
  */
 public record RowCountBaseline(
     @Nullable SnapshotBinding snapshot,
     @Nullable Long rowCount,
-    List<SeriesHistory.Approval> approvals) {
+    List<LegacySeriesHistory.Approval> approvals) {
+  public RowCountBaseline(@Nullable SnapshotBinding snapshot, @Nullable Long rowCount) {
+    this(snapshot, rowCount, List.of());
+  }
+
   /** Returns the {@code options} of the check, with this baseline in their contract. */
   public JobOptions resolveOptions(JobOptions options) {
-    if (snapshot == null) {
-      return options;
-    }
     Contract contract = Objects.requireNonNull(Objects.requireNonNull(options.task()).contract());
-    return options.withTask(RuleTask.ofContract(contract.withPrevious(snapshot.name(), rowCount)));
+    return options.withTask(
+        RuleTask.ofContract(
+            contract.withPrevious(snapshot == null ? null : snapshot.name(), rowCount)));
   }
 }

@@ -18,5 +18,6 @@ record StateImage(
     @Nullable List<RowAccess> auditLog,
     Backup.@Nullable Restore restore,
     @Nullable List<String> knownUploadIds,
-    SeriesHistory.@Nullable Image seriesHistory,
+    @Nullable LegacySeriesHistory seriesHistory,
+    @Nullable List<SeriesRecord> series,
     @Nullable Boolean sizeUnconfirmed) {}

@@ -85,6 +85,15 @@ public final class StateQuota {
         submit);
   }
 
+  /** The same for a series. */
+  public String admitSeries(SeriesRecord series, Supplier<String> submit) {
+    return admit(
+        series.owner(),
+        INDEX_BYTES + StateSizes.estimateBytes(series),
+        REQUEST_HEAP_FRACTION,
+        submit);
+  }
+
   /** The same for a result of {@code driver}, which the queued equal jobs may get too. */
   void admitResult(DriverId driver, ResultSummary summary, Runnable submit) {
     JobRecord job = state.readJobs(jobs -> jobs.getCurrentJob(driver));
@@ -180,6 +189,9 @@ public final class StateQuota {
     }
     for (JobRecord job : state.readJobs(JobTable::listJobs)) {
       addRecord(job.submission().owner(), job.getId(), job, previous);
+    }
+    for (SeriesRecord series : state.readSeries(SeriesTable::listSeries)) {
+      addRecord(series.owner(), "series/" + series.owner() + "/" + series.name(), series, previous);
     }
     for (Map.Entry<String, SnapshotAccess> deleted : state.listDeletedSnapshots().entrySet()) {
       addRecord(

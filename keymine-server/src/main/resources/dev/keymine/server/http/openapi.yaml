@@ -149,6 +149,51 @@ paths:
           description: The outcome
           content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/series:
+    get:
+      operationId: listSeries
+      summary: List the caller's series of row_count_change, or all for an admin, in name order
+      responses:
+        "200":
+          description: The series
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [series]
+                properties:
+                  series: {type: array, items: {$ref: "#/components/schemas/Series"}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/series/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    put:
+      operationId: setBaseline
+      summary: Create a series, or replace its baseline and discard its candidates
+      parameters: [{$ref: "#/components/parameters/SeriesOwner"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Either snapshot, of which the owner must be a reader, or row_count
+              additionalProperties: false
+              properties:
+                snapshot: {type: [string, "null"]}
+                snapshot_id: {$ref: "#/components/schemas/ExpectedSnapshotId"}
+                row_count: {type: [integer, "null"], format: int64, minimum: 0}
+      responses:
+        "200":
+          description: The series
+          content: {application/json: {schema: {$ref: "#/components/schemas/Series"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteSeries
+      summary: Delete a series; its snapshots and checks stay
+      parameters: [{$ref: "#/components/parameters/SeriesOwner"}]
+      responses:
+        "204": {description: Deleted}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/jobs:
     get:
       operationId: listJobs
@@ -608,6 +653,7 @@ components:
   parameters:
     Id: {name: id, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
+    SeriesOwner: {name: owner, in: query, description: "The user whose series it is (admins only). Default: the caller", schema: {type: string}}
     Top: {name: top, in: query, description: Top-ranked items; 0 is the format's default, schema: {type: integer, format: int64, minimum: 0, maximum: 1000}}
     Interim: {name: interim, in: query, description: "For a job that is neither complete nor partial, read its interim_levels instead of answering 409", schema: {type: boolean, default: false}}
     Kind: {name: kind, in: query, schema: {enum: [key, fd]}}
@@ -799,6 +845,26 @@ components:
               size_bytes: {type: integer, format: int64}
               checksum: {type: string}
               row_count: {type: integer, format: int64}
+    Load:
+      type: object
+      description: Both fields are null if the caller is no reader of the snapshot
+      required: [snapshot, row_count]
+      properties:
+        snapshot: {type: [string, "null"], description: Null for a row count that a user has stated}
+        row_count: {type: [integer, "null"], format: int64}
+    Series:
+      type: object
+      required: [name, owner, baseline, candidates]
+      properties:
+        name: {type: string}
+        owner: {type: string}
+        baseline:
+          description: Null if the upgrade found no clear one
+          oneOf: [{$ref: "#/components/schemas/Load"}, {type: "null"}]
+        candidates:
+          type: array
+          description: Later loads whose row count was within the limits, but whose check has not passed
+          items: {$ref: "#/components/schemas/Load"}
     JobState: {enum: [queued, running, held, complete, partial, failed, cancelled]}
     JobOptions:
       type: object
@@ -897,7 +963,7 @@ components:
                 name: {type: string, maxLength: 128}
                 severity: {$ref: "#/components/schemas/Severity"}
         row_count_change:
-          description: A single limit applies to both directions. A percentage is of the previous row count.
+          description: A single limit applies to both directions. A percentage is of the previous row count. The rule needs series, previous_snapshot or previous_rows.
           oneOf:
             - {$ref: "#/components/schemas/ErrorLimit"}
             - type: object
@@ -905,7 +971,8 @@ components:
               properties:
                 max_decrease: {$ref: "#/components/schemas/ErrorLimit"}
                 max_increase: {$ref: "#/components/schemas/ErrorLimit"}
-                previous_snapshot: {type: string, description: "Default: the last accepted snapshot of the same series"}
+                series: {type: string, description: "The caller's series whose baseline is the previous row count. The submit answers 404 if it does not exist, and 409 if its baseline is disputed or newer than the snapshot"}
+                previous_snapshot: {type: string, description: "Replaces the baseline, and leaves the series unchanged"}
                 previous_rows: {type: integer, format: int64, minimum: 0, description: Replaces the row count of the previous snapshot}
                 name: {type: string, maxLength: 128}
                 severity: {$ref: "#/components/schemas/Severity"}
@@ -1072,7 +1139,7 @@ components:
               severity: {$ref: "#/components/schemas/Severity"}
               nulls: {enum: [equal, distinct, skip, null]}
               where: {$ref: "#/components/schemas/RowCondition"}
-              verdict: {enum: [passed, skipped, warned, failed], description: row_count_change is skipped if there is no previous row count}
+              verdict: {enum: [passed, skipped, warned, failed], description: Only releases before 0.5.0 skipped a rule}
               selected_row_count: {type: integer, format: int64, description: The rows that where selects}
               previous_snapshot: {type: [string, "null"]}
               previous_row_count: {type: [integer, "null"], format: int64}

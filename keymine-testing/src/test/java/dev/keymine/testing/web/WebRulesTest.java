@@ -85,10 +85,10 @@ class WebRulesTest extends WebTestBase {
   void showsNamedWarningsAndListsNulls() throws IOException {
     uploadFile("carriers.csv", "id,carrier,status\n1,,booked\n2,,shipped\n3,x,shipped\n");
     runContract(
-        "row_count_change: 10%\nnot_null: [{columns: [carrier], name: Has a carrier, severity: warn, where: \"status = 'shipped'\"}]");
+        "row_count_change: {max_decrease: 10%, previous_rows: 9, severity: warn}\nnot_null: [{columns: [carrier], name: Has a carrier, severity: warn, where: \"status = 'shipped'\"}]");
     assertThat(browser.waitForText("Passed: 2 rules"))
         .contains("with 2 warnings", "contract warned", "Has a carrier", "status = 'shipped'")
-        .contains("No previous snapshot", "skipped");
+        .contains("From 9");
     browser.saveScreenshot("check-warning");
     browser.clickLabel("List rows");
     browser.waitForText("is violated by 1 row");

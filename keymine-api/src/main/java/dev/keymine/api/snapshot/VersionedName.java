@@ -7,12 +7,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A snapshot's name, split into the name of its table and the table's version.
+ * A snapshot's name, split into the name of its table and the table's version. It gives the default
+ * name of a table in reports and metrics.
  *
  * @param tableName the name without the version; empty if it has nothing else
  * @param version its numbers, the most significant first; empty under {@link Notation#NONE}
  */
-public record SeriesName(String tableName, Notation notation, List<Long> version) {
+public record VersionedName(String tableName, Notation notation, List<Long> version) {
   private static final String YEAR = "((?:19|20)\\d\\d)";
   private static final String DATE =
       "(?:"
@@ -27,13 +28,7 @@ public record SeriesName(String tableName, Notation notation, List<Long> version
 
   private static final Pattern DATE_PATTERN = Pattern.compile(DATE);
 
-  /** The last number of a name, with the word or with all the text before it. */
-  private static final List<Pattern> FINAL_NUMBER_PATTERNS =
-      List.of(
-          Pattern.compile("[-_.@]*+[a-zA-Z]*+\\d++(?=\\D*+\\z)"),
-          Pattern.compile("\\D++\\d++(?=\\D*+\\z)"));
-
-  /** Versions of different notations have no common order, and belong to different series. */
+  /** Versions of different notations have no common order. */
   public enum Notation {
     TIME(DATE + TIME_OF_DAY),
     WEEK(YEAR + "[-_.]?W([0-5]?\\d)"),
@@ -53,7 +48,7 @@ public record SeriesName(String tableName, Notation notation, List<Long> version
   }
 
   /** The version ends with the name's last digit. A name with an earlier date has none. */
-  public static SeriesName parseName(String snapshotName) {
+  public static VersionedName parseName(String snapshotName) {
     for (Notation notation : Notation.values()) {
       Matcher matcher = notation.pattern.matcher(snapshotName);
       if (matcher.find()) {
@@ -63,41 +58,14 @@ public record SeriesName(String tableName, Notation notation, List<Long> version
         }
         String tableName =
             prefix.replaceFirst("[-_.@]+\\z", "") + snapshotName.substring(matcher.end());
-        return new SeriesName(
+        return new VersionedName(
             tableName.replaceFirst("\\A[-_.@]+", ""), notation, listNumbers(matcher));
       }
     }
-    return new SeriesName(snapshotName, Notation.NONE, List.of());
+    return new VersionedName(snapshotName, Notation.NONE, List.of());
   }
 
-  /**
-   * Returns whether the two names differ only in numbers that are no version, and so may be those
-   * of one table or of two.
-   */
-  public boolean isAmbiguousWith(SeriesName other) {
-    return notation == Notation.NONE
-        && other.notation == Notation.NONE
-        && !tableName.equals(other.tableName)
-        && tableName.replaceAll("\\d+", "0").equals(other.tableName.replaceAll("\\d+", "0"));
-  }
-
-  /**
-   * Returns whether this name is one of the series of {@code other} with a further number, as in
-   * {@code sales-2027-01-07-2}, which may be a repeated load or another table.
-   */
-  public boolean extendsSeriesOf(SeriesName other) {
-    return notation == Notation.NONE
-        && other.notation != Notation.NONE
-        && FINAL_NUMBER_PATTERNS.stream()
-            .map(pattern -> parseName(pattern.matcher(tableName).replaceFirst("")))
-            .anyMatch(other::hasSameSeries);
-  }
-
-  public boolean hasSameSeries(SeriesName other) {
-    return notation == other.notation && tableName.equals(other.tableName);
-  }
-
-  public int compareVersions(SeriesName other) {
+  public int compareVersions(VersionedName other) {
     return Arrays.compare(version.toArray(Long[]::new), other.version.toArray(Long[]::new));
   }
 
