@@ -69,12 +69,13 @@ class Client:
         name: str,
         paths: str | os.PathLike[str] | Sequence[str | os.PathLike[str]],
         *,
-        expect_shards: int | None = None,
+        expect_shards: int | Literal["any"] | None = None,
         request_id: str | None = None,
         **options: object,
     ) -> Snapshot:
         """Scans a table in place: globs under the workers' data roots, or an S3 or Iceberg URL.
 
+        Plain files need ``expect_shards``: their number, or ``"any"`` to take those that exist.
         A call that repeats ``request_id`` returns the same snapshot, if its files are unchanged.
         ``options`` are those of the API, such as ``readers``, ``where`` and ``equal_files``.
         """
@@ -301,13 +302,14 @@ class Client:
 
     def _create_temporary_snapshot(self, name: str, url: str) -> Snapshot:
         try:
-            return self.create_snapshot(name, url, request_id=name)
+            return self.create_snapshot(name, url, expect_shards="any", request_id=name)
         except KeymineError:
             raise
         except BaseException:
             # The cluster finishes an interrupted scan, and the repeated request waits for that.
             with contextlib.suppress(KeymineError):
-                self.delete_snapshot(self.create_snapshot(name, url, request_id=name))
+                snapshot = self.create_snapshot(name, url, expect_shards="any", request_id=name)
+                self.delete_snapshot(snapshot)
             raise
 
     def _run_job(

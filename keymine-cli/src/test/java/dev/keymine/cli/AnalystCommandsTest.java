@@ -81,7 +81,15 @@ class AnalystCommandsTest {
   @Test
   void filtersAndPagesJobs() {
     fixture
-        .runCommand("snapshot", "create", "paged", "--path", "before", "--readers", "ana")
+        .runCommand(
+            "snapshot",
+            "create",
+            "paged",
+            "--path",
+            "before",
+            "--expect-shards=any",
+            "--readers",
+            "ana")
         .assertSuccess();
     String adminJobId =
         fixture.runCommand("job", "submit", "paged", "--wait").assertSuccess().strip();

@@ -22,7 +22,8 @@ class ClientCommandsTest {
   @BeforeAll
   static void startCluster() throws IOException {
     fixture = ClusterFixture.start(directory);
-    run("snapshot", "create", "before", "--path", "before/*.csv").assertSuccess();
+    run("snapshot", "create", "before", "--path", "before/*.csv", "--expect-shards=any")
+        .assertSuccess();
     run("snapshot", "create", "after", "--path", "after", "--expect-shards", 2).assertSuccess();
   }
 
@@ -105,7 +106,15 @@ class ClientCommandsTest {
         Shipments.writeShard(
             directory.resolve("data/worker-1/rerun/1.csv"), Shipments.VIOLATING_SHARD);
     Object[] create = {
-      "snapshot", "create", "rerun", "--path", "rerun", "--request-id", "rerun", "--json"
+      "snapshot",
+      "create",
+      "rerun",
+      "--path",
+      "rerun",
+      "--expect-shards=any",
+      "--request-id",
+      "rerun",
+      "--json"
     };
     Object[] submit = {"job", "submit", "rerun", "--request-id", "rerun", "--wait"};
     String oldSnapshotId = run(create).parseOutput().getString("id");
@@ -140,12 +149,12 @@ class ClientCommandsTest {
   void refusesASnapshotWhileADeclaredWorkerIsMissing() {
     run("cluster", "set-size", 3).assertSuccess();
     try {
-      run("snapshot", "create", "subset", "--path", "before")
+      run("snapshot", "create", "subset", "--path", "before", "--expect-shards=any")
           .assertFailure(2, "3 workers, but 2 are registered");
     } finally {
       run("cluster", "set-size", 2).assertSuccess();
     }
-    run("snapshot", "create", "subset", "--path", "before").assertSuccess();
+    run("snapshot", "create", "subset", "--path", "before", "--expect-shards=any").assertSuccess();
   }
 
   @Test

@@ -49,7 +49,15 @@ class ConcurrentSmallFilesTest {
         new ClusterFixture(cluster, ClientConfig.load(cluster.getClientConfigFile(), null))) {
       for (String name : names) {
         fixture
-            .runCommand("snapshot", "create", name, "--path", name, "--equal-files", "distinct")
+            .runCommand(
+                "snapshot",
+                "create",
+                name,
+                "--path",
+                name,
+                "--expect-shards=any",
+                "--equal-files",
+                "distinct")
             .assertSuccess();
       }
       List<String> pendingIds = new ArrayList<>();

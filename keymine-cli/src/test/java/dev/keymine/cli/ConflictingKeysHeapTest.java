@@ -49,7 +49,9 @@ class ConflictingKeysHeapTest {
     cluster.startNodes();
     try (ClusterFixture fixture =
         new ClusterFixture(cluster, ClientConfig.load(cluster.getClientConfigFile(), null))) {
-      fixture.runCommand("snapshot", "create", "table", "--path", "table").assertSuccess();
+      fixture
+          .runCommand("snapshot", "create", "table", "--path", "table", "--expect-shards=any")
+          .assertSuccess();
       CommandResult job = fixture.runCommand("job", "submit", "table", "--wait");
       job.assertSuccess();
       CommandResult expected =

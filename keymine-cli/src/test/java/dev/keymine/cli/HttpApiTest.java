@@ -89,7 +89,12 @@ class HttpApiTest {
     assertThat(api.sendFile(admin, "/api/v1/restore", backup).statusCode()).isEqualTo(204);
     ana = addUser("ana", "['before', 'after']");
     ben = addUser("ben", "[]");
-    sendExpecting(200, ana, "POST", SNAPSHOTS, "{'name': 'after', 'path': 'after/*.csv'}");
+    sendExpecting(
+        200,
+        ana,
+        "POST",
+        SNAPSHOTS,
+        "{'name': 'after', 'path': 'after/*.csv', 'expect_shards': 'any'}");
     jobId =
         parseBody(sendExpecting(200, ana, "POST", JOBS, "{'snapshot': 'after'}")).getString("id");
     assertThat(
@@ -147,7 +152,11 @@ class HttpApiTest {
     assertThat(sendExpecting(403, ben, "POST", SNAPSHOTS, "{'name': 'copy', 'path': 'after'}"))
         .contains("users/ben", "--paths");
     sendExpecting(
-        200, ana, "POST", SNAPSHOTS, "{'name': 'shared', 'path': 'after', 'readers': ['ben']}");
+        200,
+        ana,
+        "POST",
+        SNAPSHOTS,
+        "{'name': 'shared', 'path': 'after', 'expect_shards': 'any', 'readers': ['ben']}");
     assertThat(sendExpecting(200, ana, "POST", SNAPSHOTS + "/after/explain", VIOLATED_DEPENDENCY))
         .contains("Bergen");
     assertThat(sendExpecting(200, ben, "POST", SNAPSHOTS + "/shared/explain", VIOLATED_DEPENDENCY))
@@ -394,7 +403,12 @@ class HttpApiTest {
         "a,b\n1,2\n");
     sendExpecting(200, ana, "POST", JOBS + "/" + jobId + "/cancel", "");
     sendExpecting(204, ana, "DELETE", JOBS + "/" + jobId, "");
-    sendExpecting(200, ana, "POST", SNAPSHOTS, "{'name': 'unused', 'path': 'before'}");
+    sendExpecting(
+        200,
+        ana,
+        "POST",
+        SNAPSHOTS,
+        "{'name': 'unused', 'path': 'before', 'expect_shards': 'any'}");
     sendExpecting(200, ana, "POST", SNAPSHOTS + "/unused/readers", "{'add': ['*']}");
     sendExpecting(404, ana, "DELETE", SNAPSHOTS + "/unused?id=other", "");
     sendExpecting(204, ana, "DELETE", SNAPSHOTS + "/unused", "");

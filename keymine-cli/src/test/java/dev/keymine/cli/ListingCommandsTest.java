@@ -20,7 +20,9 @@ class ListingCommandsTest {
   @BeforeAll
   static void startCluster() throws IOException {
     fixture = ClusterFixture.start(directory);
-    fixture.runCommand("snapshot", "create", "before", "--path", "before").assertSuccess();
+    fixture
+        .runCommand("snapshot", "create", "before", "--path", "before", "--expect-shards=any")
+        .assertSuccess();
   }
 
   @AfterAll

@@ -32,7 +32,9 @@ class ManyNarrowFilesTest {
     writeTable(dataRoot.resolve("worker-0/above"), 30_000, i -> "c0\n" + i + "\n");
     writeTable(dataRoot.resolve("worker-0/below"), 10, i -> "c0\n" + i + "\n");
     try (ClusterFixture fixture = ManySmallFilesTest.startCluster(directory, dataRoot)) {
-      fixture.runCommand("snapshot", "create", "above", "--path", "above").assertSuccess();
+      fixture
+          .runCommand("snapshot", "create", "above", "--path", "above", "--expect-shards=any")
+          .assertSuccess();
       CommandResult refusal = fixture.runCommand("job", "submit", "above", "--wait");
       assertThat(refusal.exitStatus()).isNotZero();
       assertThat(refusal.toString()).contains("would encode more than the limit");

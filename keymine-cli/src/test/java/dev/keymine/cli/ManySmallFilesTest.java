@@ -32,7 +32,9 @@ class ManySmallFilesTest {
       writeTable(dataRoot.resolve("worker-0/below" + i), 1000);
     }
     try (ClusterFixture fixture = startCluster(directory, dataRoot)) {
-      fixture.runCommand("snapshot", "create", "above", "--path", "above").assertSuccess();
+      fixture
+          .runCommand("snapshot", "create", "above", "--path", "above", "--expect-shards=any")
+          .assertSuccess();
       CommandResult refusal = fixture.runCommand("job", "submit", "above", "--wait");
       assertThat(refusal.exitStatus()).isNotZero();
       assertThat(refusal.error()).contains("worker-0", "shards of 60 columns", "4 KiB of its heap");
@@ -55,7 +57,9 @@ class ManySmallFilesTest {
   }
 
   static void assertKeyIsFound(ClusterFixture fixture, String name) {
-    fixture.runCommand("snapshot", "create", name, "--path", name).assertSuccess();
+    fixture
+        .runCommand("snapshot", "create", name, "--path", name, "--expect-shards=any")
+        .assertSuccess();
     String jobId =
         fixture.runCommand("job", "submit", name, "--max-lhs", "1", "--wait").output().strip();
     assertThat(fixture.runCommand("job", "result", jobId, "--format", "csv").output().lines())

@@ -82,7 +82,15 @@ class NextNightCommandsTest {
     Path config = directory.resolve("ana.properties");
     fixture.runCommand("user", "add", "ana", "--output", config).assertSuccess();
     fixture
-        .runCommand("snapshot", "create", "shared", "--path", "nightly", "--readers", "ana")
+        .runCommand(
+            "snapshot",
+            "create",
+            "shared",
+            "--path",
+            "nightly",
+            "--expect-shards=any",
+            "--readers",
+            "ana")
         .assertSuccess();
     fixture
         .runCommand("job", "submit", "shared", "--previous", privateJobId, "--config", config)
@@ -91,7 +99,9 @@ class NextNightCommandsTest {
   }
 
   private static JsonObject profileNight(ClusterFixture fixture, String name, Object... options) {
-    fixture.runCommand("snapshot", "create", name, "--path", "nightly").assertSuccess();
+    fixture
+        .runCommand("snapshot", "create", name, "--path", "nightly", "--expect-shards=any")
+        .assertSuccess();
     return submitJob(fixture, name, options);
   }
 

@@ -41,7 +41,15 @@ class OperatorCommandsTest {
           .assertSuccess();
       for (String name : List.of("before", "after")) {
         source
-            .runCommand("snapshot", "create", name, "--path", name, "--readers", "ana")
+            .runCommand(
+                "snapshot",
+                "create",
+                name,
+                "--path",
+                name,
+                "--expect-shards=any",
+                "--readers",
+                "ana")
             .assertSuccess();
       }
       // The last job shares the result file of the one before it.

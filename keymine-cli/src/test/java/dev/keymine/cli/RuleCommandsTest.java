@@ -274,7 +274,9 @@ class RuleCommandsTest {
             directory.resolve("emptied.yml"),
             "{min_rows: 1, not_null: [sku], keys: [{columns: [order_id]}]}");
     if (onCluster) {
-      fixture.runCommand("snapshot", "create", "emptied", "--path", "emptied").assertSuccess();
+      fixture
+          .runCommand("snapshot", "create", "emptied", "--path", "emptied", "--expect-shards=any")
+          .assertSuccess();
       fixture.runCommand("job", "submit", "emptied", "--wait").assertSuccess();
     } else {
       fixture.runCommand("profile", table).assertSuccess();

@@ -175,7 +175,7 @@ class SharedTablesTest {
               return index;
             });
     minio.putObject("many/_SUCCESS", "");
-    minio.putObject("many/_temporary/0.csv", "other\nrows\n");
+    minio.putObject("many/_logs/0.txt", "other\nrows\n");
     minio.putObject("many-more/0.csv", "other\nrows\n");
     JsonObject snapshot = createSnapshot("many", "many").parseOutput();
     assertThat(snapshot.getLong("row_count")).isEqualTo(1100);
@@ -357,6 +357,7 @@ class SharedTablesTest {
               "overwritten",
               "--path",
               "s3://lake/overwritten",
+              "--expect-shards=any",
               "--s3-endpoint",
               proxy.getEndpoint())
           .assertFailure(2, "has changed since it was listed");
@@ -532,6 +533,7 @@ class SharedTablesTest {
                   name,
                   "--path",
                   "s3://lake/large",
+                  "--expect-shards=any",
                   "--s3-endpoint",
                   proxy.getEndpoint(),
                   "--json")
@@ -572,7 +574,8 @@ class SharedTablesTest {
             "s3://lake/" + key,
             "--s3-endpoint",
             minio.getEndpoint(),
-            "--json");
+            "--json",
+            "--expect-shards=any");
     return run(Stream.concat(command, Stream.of(options)).toArray());
   }
 

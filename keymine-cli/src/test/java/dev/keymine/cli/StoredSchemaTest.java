@@ -75,7 +75,7 @@ class StoredSchemaTest {
         metadata,
         Files.readString(metadata).replace('"' + columnName + '"', '"' + dottedName + '"'));
     try (LocalEngine engine = LocalEngine.create(directory.resolve("scratch"))) {
-      Snapshot snapshot = createLegacySnapshot(engine, table);
+      Snapshot snapshot = createLegacySnapshot(engine, metadata);
       assertThat(snapshot.schema().listNames()).contains(dottedName);
       assertThatThrownBy(() -> engine.explain(snapshot, List.of("address"), "id", false))
           .hasMessageContainingAll("'" + dottedName + "'", "create the snapshot again");

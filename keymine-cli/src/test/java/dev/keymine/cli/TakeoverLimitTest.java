@@ -42,7 +42,15 @@ class TakeoverLimitTest {
     try (ClusterFixture fixture =
         new ClusterFixture(cluster, ClientConfig.load(cluster.getClientConfigFile(), null))) {
       fixture
-          .runCommand("snapshot", "create", "t", "--path", "t", "--equal-files", "replicas")
+          .runCommand(
+              "snapshot",
+              "create",
+              "t",
+              "--path",
+              "t",
+              "--expect-shards=any",
+              "--equal-files",
+              "replicas")
           .assertSuccess();
       fixture.killNode("worker-1");
       String jobId =

@@ -57,7 +57,13 @@ class TruncatedS3TableTest {
     }
     minio.putDirectory(name, copy);
     CommandResult.runCommand(
-            Map.of(), "profile", "s3://lake/" + name, "--s3-endpoint", minio.getEndpoint())
+            Map.of(),
+            "profile",
+            "s3://lake/"
+                + name
+                + (table.startsWith("iceberg") ? "/metadata/version-hint.text" : ""),
+            "--s3-endpoint",
+            minio.getEndpoint())
         .assertFailure(2, message);
   }
 }

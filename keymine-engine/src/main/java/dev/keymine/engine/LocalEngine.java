@@ -106,20 +106,18 @@ public final class LocalEngine implements AutoCloseable {
    * Creates a snapshot of the files that {@code patterns} match, dealt out to the workers in turn.
    */
   public Snapshot createSnapshot(String name, List<String> patterns, InputOptions options) {
-    return createSnapshot(name, patterns, options, UnaryOperator.identity());
+    return createSnapshot(
+        SnapshotDefinition.ofPatterns(name, patterns, options), UnaryOperator.identity());
   }
 
   /** The same, with the schema that {@code projection} returns for that of the files. */
   public Snapshot createSnapshot(
-      String name,
-      List<String> patterns,
-      InputOptions options,
-      UnaryOperator<TableSchema> projection) {
+      SnapshotDefinition definition, UnaryOperator<TableSchema> projection) {
+    InputOptions options = definition.inputOptions();
     List<String> workerIds = new ArrayList<>();
     for (WorkerEngine worker : workers) {
       workerIds.add(worker.getCapacity().workerId());
     }
-    SnapshotDefinition definition = SnapshotDefinition.ofPatterns(name, patterns, options);
     SharedTable table = SharedTable.findTable(transport, workerIds, definition);
     if (table != null) {
       return table.createSnapshot(createTag(), projection);
@@ -128,14 +126,15 @@ public final class LocalEngine implements AutoCloseable {
       List<SnapshotDefinition.ManifestShard> shards = new ArrayList<>();
       for (String path :
           transport
-              .call(workerIds.getFirst(), new ListFiles(patterns, options.table(), null))
+              .call(
+                  workerIds.getFirst(), new ListFiles(definition.patterns(), options.table(), null))
               .paths()) {
         shards.add(
             new SnapshotDefinition.ManifestShard(
                 path,
                 List.of(new ShardLocation(workerIds.get(shards.size() % workerIds.size()), path))));
       }
-      definition = SnapshotDefinition.ofManifest(name, shards, options);
+      definition = SnapshotDefinition.ofManifest(definition.name(), shards, options);
     }
     return SnapshotBuilder.build(transport, workerIds, createTag(), definition, projection);
   }

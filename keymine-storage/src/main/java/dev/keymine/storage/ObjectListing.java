@@ -5,6 +5,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.storage.file.GlobExpander;
 import dev.keymine.storage.file.SegmentGlob;
 import dev.keymine.storage.s3.S3Store;
+import dev.keymine.storage.spi.FileListing;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.InputErrors;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,18 +35,26 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
   @Override
   public Plan planTable(TableOptions options) {
     Map<String, FileReference> files = new TreeMap<>();
+    ObjectEntries entries = new ObjectEntries(files);
     for (String pattern : patterns) {
-      List<FileReference> matches = expandPattern(store.normalizePath(pattern), options);
+      List<FileReference> matches = expandPattern(store.normalizePath(pattern), entries, options);
       if (matches.isEmpty()) {
         throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "No data file matches " + pattern);
       }
       matches.forEach(file -> files.put(file.path(), file));
       InputErrors.checkFileCount(files.size());
     }
-    List<String> paths = List.copyOf(files.keySet());
+    List<String> matches = List.copyOf(files.keySet());
+    // No shell expands a key, so a user who names each object means exactly those.
+    FileListing listing =
+        Set.copyOf(patterns).equals(files.keySet())
+            ? new FileListing(matches, List.of())
+            : new DirectoryInspector(grantedStore, entries, patterns, options)
+                .inspectFiles(matches, entries.getMatchedDirectories());
+    List<String> paths = listing.paths();
     if (TableDirectories.namesOneFile(patterns, paths)) {
       new NamedFiles(store, grantedStore).checkFile(paths.getFirst(), paths.getFirst());
-    } else {
+    } else if (!paths.isEmpty()) {
       TableDirectories.checkPlainFiles(
           store, paths, listTableCandidates(), createFileLookup(files.values()), options);
       TableDirectories.checkNotIcebergData(store, paths.getFirst());
@@ -60,7 +70,7 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
                     Objects.requireNonNull(files.get(path)), options.s3Endpoint()))
             .toList(),
         Map.of(),
-        paths);
+        listing);
   }
 
   /** Avoids a request for the size of each listed object. */
@@ -84,7 +94,8 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
         .collect(Collectors.joining("/"));
   }
 
-  private List<FileReference> expandPattern(String pattern, TableOptions options) {
+  private List<FileReference> expandPattern(
+      String pattern, ObjectEntries entries, TableOptions options) {
     String directory = getLiteralDirectory(pattern);
     List<String> segments =
         directory.equals(pattern)
@@ -104,6 +115,7 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
           }
           List<String> names = List.of(entry.name().split("/", -1));
           glob.addPath(names);
+          entries.addObject(entry, glob);
           if (glob.matchesPath(names)) {
             candidates.put(names, entry.file());
             InputErrors.checkFileCount(candidates.size());
@@ -117,6 +129,7 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
       return List.of(getUnlistedObject(pattern, directory));
     }
     candidates.keySet().removeIf(names -> !glob.matchesPath(names));
+    candidates.values().removeIf(file -> entries.isDirectoryMarker(file.path()));
     List<FileReference> matches = List.copyOf(candidates.values());
     Function<String, FileReference> fileLookup = createFileLookup(matches);
     metadataDirectories.forEach((tableDirectory, metadataDirectory) -> {

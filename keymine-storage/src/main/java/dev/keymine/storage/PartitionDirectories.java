@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The columns that Hive-style {@code name=value} directories hold. */
 public final class PartitionDirectories {
-  static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
+  private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
   private static final Pattern ESCAPED_BYTE = Pattern.compile("%(\\p{XDigit}{2})");
 
   private PartitionDirectories() {}
@@ -105,11 +105,27 @@ public final class PartitionDirectories {
         .toList();
   }
 
-  /** Returns a new map of the {@code name=value} directories of {@code path}, by column name. */
-  static Map<String, Set<String>> parsePartition(String path) {
-    Map<String, Set<String>> partition = new LinkedHashMap<>();
+  /**
+   * Returns whether the filter of {@code options} rejects the directories of {@code path}. A path
+   * above a partition column of the filter is not rejected.
+   */
+  public static boolean isExcluded(String path, TableOptions options) {
+    try {
+      return filterPaths(List.of(path), options).isEmpty();
+    } catch (KeymineException _) {
+      // For the path of a shard, the caller's filter throws this exception again.
+      return false;
+    }
+  }
+
+  /** Returns the {@code name=value} directories of {@code path}, with {@code %XX} decoded. */
+  public static Set<String> parsePartition(String path) {
+    Set<String> partition = new LinkedHashSet<>();
     for (String directory : listDirectories(path)) {
-      partition.computeIfAbsent(parseName(directory), _ -> new LinkedHashSet<>()).add(directory);
+      partition.add(
+          directory.indexOf('%') < 0
+              ? directory
+              : new String(unescapeText(directory), StandardCharsets.UTF_8));
     }
     return partition;
   }

@@ -62,7 +62,7 @@ record StreamingSink(
     String recordedDirectory = null;
     for (List<String> paths : pathsByFile) {
       String path = paths.getFirst();
-      LogEntry entry = entriesByName.get(getName(path));
+      LogEntry entry = entriesByName.get(FilePaths.getName(path));
       if (entry == null) {
         if (!isSelected(path, options)) {
           continue;
@@ -102,10 +102,10 @@ record StreamingSink(
         path -> relativePaths.contains(path) || !isSelected(directory + path, options));
     checkOmittedFiles(omittedPaths);
     Set<String> partitions =
-        relativePaths.stream().map(StreamingSink::getParent).collect(Collectors.toSet());
+        relativePaths.stream().map(FilePaths::getDirectory).collect(Collectors.toSet());
     omittedPaths.stream()
-        .filter(path -> partitions.contains(getParent(path)))
-        .collect(Collectors.groupingBy(StreamingSink::getParent))
+        .filter(path -> partitions.contains(FilePaths.getDirectory(path)))
+        .collect(Collectors.groupingBy(FilePaths::getDirectory))
         .values()
         .forEach(this::checkOmittedFiles);
   }
@@ -140,7 +140,8 @@ record StreamingSink(
           if (line.startsWith("{")) {
             JsonNode fields = mapper.readTree(line);
             String path = URI.create(fields.path("path").asText()).getPath();
-            entriesByName.put(getName(path), new LogEntry(path, fields.path("size").asLong(-1)));
+            entriesByName.put(
+                FilePaths.getName(path), new LogEntry(path, fields.path("size").asLong(-1)));
           }
         }
       } catch (IOException | IllegalArgumentException e) {
@@ -154,13 +155,5 @@ record StreamingSink(
 
   private static boolean isSelected(String path, TableOptions options) {
     return !PartitionDirectories.filterPaths(List.of(path), options).isEmpty();
-  }
-
-  private static String getParent(String path) {
-    return path.substring(0, path.lastIndexOf('/'));
-  }
-
-  private static String getName(String path) {
-    return path.substring(path.lastIndexOf('/') + 1);
   }
 }

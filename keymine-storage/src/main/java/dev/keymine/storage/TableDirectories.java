@@ -56,7 +56,8 @@ public final class TableDirectories {
   static @Nullable TableSource findTable(FileStore store, String pattern) {
     String path = store.normalizePath(pattern);
     String directory = path.isEmpty() ? "." : path;
-    if (TablePaths.isIcebergMetadata(path) && store.findFile(path) != null) {
+    if ((TablePaths.isIcebergMetadata(path) || TablePaths.findHintedTable(path) != null)
+        && store.findFile(path) != null) {
       return Sources.createIceberg(store, path);
     }
     if (("/" + path).endsWith(DELTA_LOG) && store.isDirectory(path)) {
@@ -227,6 +228,6 @@ public final class TableDirectories {
                 format,
                 format.endsWith("Delta")
                     ? "directory"
-                    : "iceberg:// name, its metadata file or its directory"));
+                    : "iceberg:// name, its metadata file or its metadata/version-hint.text"));
   }
 }

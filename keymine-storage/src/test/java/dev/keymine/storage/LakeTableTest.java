@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.lake.TablePaths;
 import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardReader;
@@ -331,7 +332,9 @@ class LakeTableTest {
   }
 
   private TableSource.Plan planTable(Path root, String table, Long version, String where) {
-    return Objects.requireNonNull(TableDirectories.findSource(createStorage(root), List.of(table)))
+    String hint = table + TablePaths.ICEBERG_VERSION_HINT;
+    List<String> paths = List.of(Files.exists(root.resolve(hint)) ? hint : table);
+    return Objects.requireNonNull(TableDirectories.findSource(createStorage(root), paths))
         .planTable(new TableOptions(null, false, version, where, null, null));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.DataType;
+import dev.keymine.storage.spi.FileListing;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableColumn;
@@ -113,7 +114,7 @@ class SchemaUnionTest {
     return TestTables.readLines(
         createStorage(),
         new TableSource.Plan(
-            TableSource.Kind.FILES, null, null, schema, files, Map.of(), List.of()));
+            TableSource.Kind.FILES, null, null, schema, files, Map.of(), FileListing.EMPTY));
   }
 
   private Storage createStorage() {

@@ -18,7 +18,8 @@ import java.util.Set;
  *
  * @param patterns globs, files or directories that every worker lists under its data root
  * @param shards the entries of a manifest
- * @param expectedShardCount the number of shards after replicas are merged, or -1 if unknown
+ * @param expectedShardCount the number of shards after replicas are merged, {@link #NO_SHARD_COUNT}
+ *     or {@link #ANY_SHARD_COUNT}
  */
 public record SnapshotDefinition(
     String name,
@@ -29,6 +30,12 @@ public record SnapshotDefinition(
     InputOptions inputOptions) {
   /** The limit on the files of a snapshot, replicas included. */
   public static final int MAX_FILE_COUNT = TableSource.MAX_FILE_COUNT;
+
+  /** Plain files then need a manifest, or names that state their count. */
+  public static final int NO_SHARD_COUNT = -1;
+
+  /** The table is whatever files the patterns match. */
+  public static final int ANY_SHARD_COUNT = -2;
 
   /** The meaning of files that have rows and equal content. */
   public enum EqualFiles {
@@ -48,7 +55,7 @@ public record SnapshotDefinition(
           ErrorCode.INVALID_ARGUMENT,
           "A snapshot needs either --path or a --manifest with shards, not both");
     }
-    if (expectedShardCount == 0 || expectedShardCount < -1) {
+    if (expectedShardCount == 0 || expectedShardCount < ANY_SHARD_COUNT) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT, "--expect-shards must be positive: " + expectedShardCount);
     }
@@ -63,6 +70,18 @@ public record SnapshotDefinition(
                 + "' needs a unique, non-empty id and at least one location");
       }
     }
+  }
+
+  /** Returns the {@code expectedShardCount} for a positive number or {@code any}. */
+  public static int parseShardCount(String text) {
+    checkArgument(
+        text.matches("any|0*[1-9]\\d{0,8}"),
+        "--expect-shards must be a number that is at least 1, or 'any', not " + text);
+    return text.equals("any") ? ANY_SHARD_COUNT : Integer.parseInt(text);
+  }
+
+  public boolean hasShardCount() {
+    return expectedShardCount > 0;
   }
 
   private static void checkPaths(
@@ -106,12 +125,14 @@ public record SnapshotDefinition(
   /** Returns the definition in which each file that {@code patterns} match is a distinct shard. */
   public static SnapshotDefinition ofPatterns(
       String name, List<String> patterns, InputOptions inputOptions) {
-    return new SnapshotDefinition(name, patterns, List.of(), -1, EqualFiles.DISTINCT, inputOptions);
+    return new SnapshotDefinition(
+        name, patterns, List.of(), ANY_SHARD_COUNT, EqualFiles.DISTINCT, inputOptions);
   }
 
   /** Returns the definition with exactly the given shards. */
   public static SnapshotDefinition ofManifest(
       String name, List<ManifestShard> shards, InputOptions inputOptions) {
-    return new SnapshotDefinition(name, List.of(), shards, -1, EqualFiles.DISTINCT, inputOptions);
+    return new SnapshotDefinition(
+        name, List.of(), shards, NO_SHARD_COUNT, EqualFiles.DISTINCT, inputOptions);
   }
 }

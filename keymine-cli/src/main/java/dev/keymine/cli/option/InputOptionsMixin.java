@@ -9,10 +9,11 @@ import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.TableOptions;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.ArgSpec;
 
 /** How files are read. What is not given is decided from the files. */
-public final class InputOptionsMixin extends OptionGroup {
+public class InputOptionsMixin extends OptionGroup {
   private final OptionValue<String> delimiter =
       declareOption(
           "--delimiter",
@@ -68,6 +69,12 @@ public final class InputOptionsMixin extends OptionGroup {
           LayoutRows.class,
           "Whether repeated headers, rows of dashes and empty rows are omitted. Default: auto, which omits empty rows at the end and refuses ambiguous files.");
 
+  private final OptionValue<String> partitionColumns =
+      declareOption(
+          "--partition-columns",
+          "NAME,...",
+          String.class,
+          "The name=value directories that are columns, with values compared as text. Default: all, but two spellings of one value are refused.");
   private final OptionValue<Boolean> noPartitionColumns =
       declareFlag(
           "--no-partition-columns",
@@ -134,6 +141,16 @@ public final class InputOptionsMixin extends OptionGroup {
         .toList();
   }
 
+  private @Nullable List<String> findPartitionColumns() {
+    String names = partitionColumns.find();
+    if (noPartitionColumns.getOrDefault(false)) {
+      OptionChecks.require(
+          names == null, "Pass only one of --partition-columns and --no-partition-columns");
+      return List.of();
+    }
+    return names == null ? null : List.of(names.split(",", -1));
+  }
+
   public InputOptions toInputOptions() {
     return new InputOptions(
         delimiter.find(),
@@ -146,7 +163,7 @@ public final class InputOptionsMixin extends OptionGroup {
         encoding.find(),
         layoutRows.getOrDefault(LayoutRows.AUTO),
         new TableOptions(
-            noPartitionColumns.getOrDefault(false) ? List.of() : null,
+            findPartitionColumns(),
             unionByName.getOrDefault(false),
             tableVersion.find(),
             where.find(),

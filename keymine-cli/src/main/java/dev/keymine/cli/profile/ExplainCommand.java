@@ -4,7 +4,7 @@ import dev.keymine.api.Rule;
 import dev.keymine.api.RuleTask;
 import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.command.BaseCommand;
-import dev.keymine.cli.option.InputOptionsMixin;
+import dev.keymine.cli.option.FileSetOptions;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.terminal.JobReporter;
@@ -15,7 +15,6 @@ import dev.keymine.client.format.ColumnLists;
 import dev.keymine.client.json.ExplanationJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.NullSemantics;
-import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.TableSchema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -87,7 +86,7 @@ public final class ExplainCommand extends BaseCommand {
       description = "Exit with status 4 if it does not hold, or 3 on fewer than two rows.")
   private boolean check;
 
-  @Mixin private final InputOptionsMixin inputOptions = new InputOptionsMixin();
+  @Mixin private final FileSetOptions inputOptions = new FileSetOptions();
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
 
   private record CheckedItem(List<String> lhs, JsonObject explanation) {}
@@ -136,8 +135,7 @@ public final class ExplainCommand extends BaseCommand {
 
   private CheckedItem explainSnapshot(String name, List<String> givenLhs) throws IOException {
     OptionChecks.require(
-        inputOptions.toInputOptions().equals(InputOptions.DEFAULT),
-        "Input options apply to PATH; a snapshot has recorded its own");
+        inputOptions.isDefault(), "Input options apply to PATH; a snapshot has recorded its own");
     ApiClient client = clientOptions.createClient(getEnvironment());
     List<String> lhs =
         duplicates

@@ -5,13 +5,13 @@ import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.snapshot.FileNameEvidence;
-import dev.keymine.engine.snapshot.ListFiles;
+import dev.keymine.engine.snapshot.FileSetRules;
+import dev.keymine.storage.LocalListing;
 import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.TableDirectories;
-import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.CatalogTable;
+import dev.keymine.storage.spi.FileListing;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.ShardLocation;
@@ -42,51 +42,60 @@ final class InputFiles {
   }
 
   /** Returns the definition for workers whose data root is {@link #FILE_SYSTEM_ROOT}. */
-  static SnapshotDefinition defineSnapshot(
-      List<String> patterns, InputOptions options, List<String> workerIds) throws IOException {
+  static SnapshotDefinition defineSnapshot(SnapshotDefinition localTable, List<String> workerIds)
+      throws IOException {
+    List<String> patterns = localTable.patterns();
+    InputOptions options = localTable.inputOptions();
+    List<String> paths = new ArrayList<>();
+    List<ManifestShard> shards = List.of();
     if (namesSharedTable(patterns)) {
-      List<String> paths = new ArrayList<>();
       for (String pattern : patterns) {
         paths.add(isUrl(pattern) ? pattern : Path.of(pattern).toRealPath().toString());
       }
-      return SnapshotDefinition.ofPatterns("profile", paths, options);
+    } else {
+      TableOptions table = options.table();
+      FileListing listing =
+          listFiles(patterns, matches -> matches.listFiles(localTable.inputOptions().table()));
+      List<String> files = PartitionDirectories.filterPaths(listing.paths(), table);
+      OptionChecks.require(
+          !files.isEmpty(), String.join(", ", patterns) + " has no data file that --where selects");
+      FileSetRules.checkFiles(localTable, List.of(listing));
+      if (table.partitionColumns() == null) {
+        // The manifest has absolute paths, and does not say which directories the user named.
+        table = table.withPartitionColumns(PartitionDirectories.detectNames(patterns, files));
+      }
+      shards = assignFiles(files, workerIds);
+      options = options.withTable(table.withoutFilter());
     }
-    checkNoStreams(patterns);
-    TableOptions table = options.table();
-    List<String> unfilteredFiles = listFiles(new ListFiles(patterns, table, null)::listUnder);
-    List<String> files = PartitionDirectories.filterPaths(unfilteredFiles, table);
-    OptionChecks.require(
-        !files.isEmpty(), String.join(", ", patterns) + " has no data file that --where selects");
-    FileNameEvidence.checkNames(
-        SnapshotDefinition.ofPatterns("profile", patterns, options), files, unfilteredFiles);
-    if (table.partitionColumns() == null) {
-      // The manifest has absolute paths, and does not say which directories the user named.
-      table = table.withPartitionColumns(PartitionDirectories.detectNames(patterns, files));
-    }
-    return SnapshotDefinition.ofManifest(
-        "profile", assignFiles(files, workerIds), options.withTable(table.withoutFilter()));
+    return new SnapshotDefinition(
+        localTable.name(),
+        paths,
+        shards,
+        localTable.expectedShardCount(),
+        localTable.equalFiles(),
+        options);
   }
 
   /** Returns each matching file once, and refuses a pattern that matches nothing. */
   static List<String> listFiles(List<String> patterns) {
-    checkNoStreams(patterns);
-    return listFiles(new ListFiles(patterns)::listUnchecked);
+    return listFiles(patterns, LocalListing::listMatches);
   }
 
-  private static List<String> listFiles(Function<DataRoot, ListFiles.Result> lister) {
-    ListFiles.Result listing;
+  private static <T> T listFiles(List<String> patterns, Function<LocalListing, T> lister) {
+    checkNoStreams(patterns);
     try {
-      listing = lister.apply(DirectoryDataRoot.createUnconfined());
+      LocalListing listing = new LocalListing(DirectoryDataRoot.createUnconfined(), patterns);
+      T files = lister.apply(listing);
+      OptionChecks.require(
+          listing.getUnmatchedPatterns().isEmpty(),
+          "No data file matches " + String.join(", ", listing.getUnmatchedPatterns()));
+      return files;
     } catch (KeymineException e) {
       // As in snapshot create, an unreadable path is bad input.
       throw e.getCode() == ErrorCode.SHARD_UNAVAILABLE
           ? new KeymineException(ErrorCode.INVALID_INPUT, String.valueOf(e.getMessage()), e)
           : e;
     }
-    OptionChecks.require(
-        listing.unmatchedPatterns().isEmpty(),
-        "No data file matches " + String.join(", ", listing.unmatchedPatterns()));
-    return listing.paths();
   }
 
   /** Refuses an {@code outputFile} that would replace one of {@code files}. */

@@ -3,7 +3,8 @@ package dev.keymine.cli.profile;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.result.Explanation;
-import dev.keymine.cli.option.InputOptionsMixin;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.cli.option.FileSetOptions;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.cli.terminal.JobText;
 import dev.keymine.common.ErrorCode;
@@ -12,7 +13,6 @@ import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.RuleOutcome;
-import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
@@ -43,8 +43,7 @@ final class LocalTable implements AutoCloseable {
   }
 
   /** Scans the files that {@code patterns} match. */
-  static LocalTable open(
-      List<String> patterns, InputOptionsMixin inputOptions, JobReporter reporter)
+  static LocalTable open(List<String> patterns, FileSetOptions inputOptions, JobReporter reporter)
       throws IOException {
     return open(patterns, inputOptions, reporter, UnaryOperator.identity());
   }
@@ -52,17 +51,16 @@ final class LocalTable implements AutoCloseable {
   /** Scans only the columns that {@code projection} leaves scanned. */
   static LocalTable open(
       List<String> patterns,
-      InputOptionsMixin inputOptions,
+      FileSetOptions inputOptions,
       JobReporter reporter,
       UnaryOperator<TableSchema> projection)
       throws IOException {
-    InputOptions options = inputOptions.toInputOptions();
+    SnapshotDefinition definition = inputOptions.defineLocalTable(patterns);
     ScratchDirectory scratchDirectory = ScratchDirectory.create();
     LocalEngine engine = LocalEngine.create(scratchDirectory.getPath());
     try {
       Snapshot snapshot =
-          new LocalTables(engine, inputOptions, reporter)
-              .scanFiles("profile", patterns, options, projection);
+          new LocalTables(engine, inputOptions, reporter).scanFiles(definition, projection);
       return new LocalTable(scratchDirectory, engine, snapshot, reporter);
     } catch (RuntimeException failure) {
       try (scratchDirectory;

@@ -5,7 +5,8 @@ import dev.keymine.api.RuleTask;
 import dev.keymine.api.join.ForeignKeySearch;
 import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.api.result.RuleReport;
-import dev.keymine.cli.option.InputOptionsMixin;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.cli.option.FileSetOptions;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
@@ -32,7 +33,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Runs a task on one or more tables of local files, in an engine in this process. */
-record LocalTables(LocalEngine engine, InputOptionsMixin inputOptions, JobReporter reporter) {
+record LocalTables(LocalEngine engine, FileSetOptions inputOptions, JobReporter reporter) {
   /**
    * A longer key is rarely referenced, and each further level of a profile costs several times the
    * time.
@@ -45,13 +46,9 @@ record LocalTables(LocalEngine engine, InputOptionsMixin inputOptions, JobReport
   }
 
   /** Scans only the columns that {@code projection} leaves scanned. */
-  Snapshot scanFiles(
-      String name,
-      List<String> patterns,
-      InputOptions options,
-      UnaryOperator<TableSchema> projection) {
+  Snapshot scanFiles(SnapshotDefinition definition, UnaryOperator<TableSchema> projection) {
     reporter.showActivity("scan");
-    Snapshot snapshot = engine.createSnapshot(name, patterns, options, projection);
+    Snapshot snapshot = engine.createSnapshot(definition, projection);
     CsvDialect dialect = snapshot.schema().csvDialect();
     inputOptions.reportSkippedLines(dialect == null ? 0 : dialect.skipLineCount(), reporter);
     return snapshot;
@@ -77,17 +74,21 @@ record LocalTables(LocalEngine engine, InputOptionsMixin inputOptions, JobReport
     JobSnapshots snapshots =
         new JobSnapshots(
             scanFiles(
-                name,
-                patterns,
-                paths.isEmpty() ? given : fitFormat(given, patterns),
+                inputOptions.defineLocalTable(
+                    name,
+                    patterns,
+                    paths.isEmpty() ? given : fitFormat(given, patterns),
+                    /* isFirstTable= */ true),
                 task::projectSchema),
             paths.stream()
                 .map(path ->
                     scanFiles(
-                        path,
-                        List.of(path),
-                        fitFormat(
-                            selectOptions(given, containsPath(patterns, path)), List.of(path)),
+                        inputOptions.defineLocalTable(
+                            path,
+                            List.of(path),
+                            fitFormat(
+                                selectOptions(given, containsPath(patterns, path)), List.of(path)),
+                            /* isFirstTable= */ false),
                         schema -> task.projectReferencedSchema(path, schema)))
                 .toList());
     long startNanos = System.nanoTime();

@@ -9,7 +9,7 @@ import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.cluster.TemporaryCluster;
 import dev.keymine.cli.command.BaseCommand;
-import dev.keymine.cli.option.InputOptionsMixin;
+import dev.keymine.cli.option.FileSetOptions;
 import dev.keymine.cli.option.JobOptionsMixin;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.option.OptionGroup;
@@ -35,7 +35,6 @@ import dev.keymine.lattice.ItemCounts;
 import dev.keymine.report.file.ResultFile;
 import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ResultReader;
-import dev.keymine.storage.spi.InputOptions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -56,7 +55,7 @@ public final class ProfileCommand extends BaseCommand {
 
   private final ProfileOptions arguments = new ProfileOptions();
   private final JobOptionsMixin jobOptions = new JobOptionsMixin();
-  private final InputOptionsMixin inputOptions = new InputOptionsMixin();
+  private final FileSetOptions inputOptions = new FileSetOptions();
   private final OutputOptions output = new OutputOptions();
 
   private ProfileCommand() {}
@@ -191,7 +190,7 @@ public final class ProfileCommand extends BaseCommand {
 
   private int profileOnCluster(int processCount, JobOptions options, JobReporter reporter)
       throws IOException {
-    InputOptions input = inputOptions.toInputOptions();
+    SnapshotDefinition localTable = inputOptions.defineLocalTable(arguments.getPatterns());
     reporter.showActivity("start " + processCount + " workers");
     try (TemporaryCluster cluster =
         TemporaryCluster.start(
@@ -203,8 +202,7 @@ public final class ProfileCommand extends BaseCommand {
               reporter::printMessage);
       reporter.showActivity("scan");
       long startMillis = System.currentTimeMillis();
-      SnapshotDefinition definition =
-          InputFiles.defineSnapshot(arguments.getPatterns(), input, cluster.getWorkerIds());
+      SnapshotDefinition definition = InputFiles.defineSnapshot(localTable, cluster.getWorkerIds());
       JsonObject snapshot = new RemoteSnapshots(client).createSnapshot(definition, List.of(), null);
       inputOptions.reportSkippedLines(snapshot, reporter);
       RemoteJobs jobs = new RemoteJobs(client);

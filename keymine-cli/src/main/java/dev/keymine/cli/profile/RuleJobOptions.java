@@ -4,7 +4,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.RuleSettings;
 import dev.keymine.api.result.RuleReport;
 import dev.keymine.cli.client.ClientOptions;
-import dev.keymine.cli.option.InputOptionsMixin;
+import dev.keymine.cli.option.FileSetOptions;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.client.json.JsonObject;
@@ -62,7 +62,7 @@ final class RuleJobOptions {
     List<String> arguments =
         new ArrayList<>(snapshotName == null ? patterns : List.of("--snapshot", snapshotName));
     CommandSpec tableOptions = CommandSpec.forAnnotatedObject(new ClientOptions());
-    InputOptionsMixin inputOptions = new InputOptionsMixin();
+    FileSetOptions inputOptions = new FileSetOptions();
     inputOptions.addOptionsTo(tableOptions);
     Set<String> optionNames = tableOptions.optionsMap().keySet();
     command.getParseResult().matchedOptionsSet().stream()

@@ -5,7 +5,7 @@ import dev.keymine.api.result.RuleReport;
 import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.option.DurationConverter;
-import dev.keymine.cli.option.InputOptionsMixin;
+import dev.keymine.cli.option.FileSetOptions;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.cli.terminal.JobReporter;
@@ -13,7 +13,6 @@ import dev.keymine.client.ApiClient;
 import dev.keymine.client.json.JobJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.engine.LocalEngine;
-import dev.keymine.storage.spi.InputOptions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -43,7 +42,7 @@ final class SubmitOptions {
       description = "A repeated ID waits for the same job.")
   private @Nullable String requestId;
 
-  @Mixin private final InputOptionsMixin inputOptions = new InputOptionsMixin();
+  @Mixin private final FileSetOptions inputOptions = new FileSetOptions();
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
 
   /** A job on a cluster that has ended. Unless {@code exitStatus} is 0, it has no result. */
@@ -82,8 +81,7 @@ final class SubmitOptions {
       ProcessEnvironment environment)
       throws IOException {
     OptionChecks.require(
-        inputOptions.toInputOptions().equals(InputOptions.DEFAULT),
-        "Input options apply to PATH; a snapshot has recorded its own");
+        inputOptions.isDefault(), "Input options apply to PATH; a snapshot has recorded its own");
     ApiClient client = clientOptions.createClient(environment);
     RemoteJobs jobs = new RemoteJobs(client);
     JsonObject job = jobs.submitJob(snapshotName, snapshotId, options, requestId);

@@ -1,12 +1,10 @@
 package dev.keymine.cli.snapshot;
 
 import dev.keymine.api.snapshot.SnapshotDefinition;
-import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
 import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.cli.client.ClientCommand;
 import dev.keymine.cli.client.ListCommand;
-import dev.keymine.cli.option.InputOptionsMixin;
-import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.cli.option.FileSetOptions;
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.cli.terminal.TextTable;
@@ -20,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +38,7 @@ import picocli.CommandLine.Parameters;
       SnapshotCommand.Delete.class
     },
     footerHeading = "%nExample:%n",
-    footer = "  keymine snapshot create shipments --path 'shipments/*.parquet'")
+    footer = "  keymine snapshot create shipments --path 'shipments/*.parquet' --expect-shards 200")
 public final class SnapshotCommand {
   /** A command on one snapshot. */
   abstract static class SingleSnapshotCommand extends ClientCommand {
@@ -74,20 +71,7 @@ public final class SnapshotCommand {
     @Option(names = "--manifest", paramLabel = "FILE", description = "Explicit shards, as JSON.")
     @Nullable Path manifestFile;
 
-    @Option(
-        names = "--expect-shards",
-        paramLabel = "N",
-        description =
-            "Refuse any other number of shards. Without it, every worker of the declared cluster size needs a match.")
-    @Nullable Integer expectedShardCount;
-
-    @Option(
-        names = "--equal-files",
-        paramLabel = "replicas|distinct",
-        description = "What files with equal content are. Default: refuse them.")
-    @Nullable EqualFiles equalFiles;
-
-    @Mixin final InputOptionsMixin inputOptions = new InputOptionsMixin();
+    @Mixin final FileSetOptions inputOptions = new FileSetOptions();
 
     @Option(
         names = "--readers",
@@ -108,14 +92,8 @@ public final class SnapshotCommand {
     @Override
     protected int execute(ApiClient client) throws IOException {
       SnapshotDefinition definition =
-          new SnapshotDefinition(
-              name,
-              patterns,
-              manifestFile == null ? List.of() : readManifest(manifestFile),
-              OptionChecks.getAtLeast("--expect-shards", expectedShardCount, 1, -1),
-              Objects.requireNonNullElse(
-                  equalFiles, manifestFile == null ? EqualFiles.REFUSE : EqualFiles.DISTINCT),
-              inputOptions.toInputOptions());
+          inputOptions.defineSnapshot(
+              name, patterns, manifestFile == null ? List.of() : readManifest(manifestFile));
       JsonObject snapshot;
       try (JobReporter reporter = new JobReporter(getEnvironment())) {
         reporter.showActivity("scan");

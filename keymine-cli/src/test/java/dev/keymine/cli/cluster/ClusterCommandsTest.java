@@ -43,7 +43,7 @@ final class ClusterCommandsTest {
     writeShard(1, "id,postcode,city\n3,10,a\n4,30,b\n");
     run("cluster start --directory cluster --data-root data --workers 2 --coordinators 1 --worker-heap 64m --tls-on-loopback")
         .requireOutput();
-    run("snapshot create table --path *.csv").requireOutput();
+    run("snapshot create table --path *.csv --expect-shards any").requireOutput();
     Map<String, JsonObject> before = readStatus();
     assertThat(before).containsOnlyKeys("coordinator-0", "worker-0", "worker-1");
     assertThat(before.get("coordinator-0").getBoolean("leader")).isTrue();

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The JSON form of snapshots and of their definitions. */
 public final class SnapshotJson {
+  private static final String ANY_SHARD_COUNT = "any";
+
   private SnapshotJson() {}
 
   public static JsonObject encodeSnapshot(SnapshotView view) {
@@ -66,10 +68,16 @@ public final class SnapshotJson {
             definition.shards().stream()
                 .map(shard -> encodeLocations(shard.id(), shard.locations()))
                 .toList())
-        .set(
-            "expect_shards",
-            definition.expectedShardCount() > 0 ? definition.expectedShardCount() : null)
+        .set("expect_shards", encodeShardCount(definition))
         .set("equal_files", definition.equalFiles());
+  }
+
+  private static @Nullable Object encodeShardCount(SnapshotDefinition definition) {
+    return switch (definition.expectedShardCount()) {
+      case SnapshotDefinition.NO_SHARD_COUNT -> null;
+      case SnapshotDefinition.ANY_SHARD_COUNT -> ANY_SHARD_COUNT;
+      default -> definition.expectedShardCount();
+    };
   }
 
   public static JsonObject encodeInputOptions(InputOptions input) {
@@ -103,14 +111,17 @@ public final class SnapshotJson {
             "equal_files",
             "readers",
             "request_id");
+    List<ManifestShard> shards = decodeManifest(request);
     return new SnapshotDefinition(
         request.getString("name"),
         Stream.concat(
                 Stream.ofNullable(request.findString("path")), request.getStrings("paths").stream())
             .toList(),
-        decodeManifest(request),
-        request.getInt("expect_shards", 1, -1),
-        request.getEnum("equal_files", EqualFiles.REFUSE),
+        shards,
+        ANY_SHARD_COUNT.equals(request.get("expect_shards"))
+            ? SnapshotDefinition.ANY_SHARD_COUNT
+            : request.getInt("expect_shards", 1, SnapshotDefinition.NO_SHARD_COUNT),
+        request.getEnum("equal_files", shards.isEmpty() ? EqualFiles.REFUSE : EqualFiles.DISTINCT),
         inputOptions);
   }
 

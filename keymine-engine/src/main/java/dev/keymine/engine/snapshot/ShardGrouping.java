@@ -6,13 +6,16 @@ import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.ScanShard;
+import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Decides which scanned files are shards, and which are replicas of each other. */
 final class ShardGrouping {
@@ -36,7 +39,7 @@ final class ShardGrouping {
       checkReplicas(replicas, "they are replicas of manifest shard '" + shard.id() + "'");
       shards.add(createShard(shard.id(), replicas));
     }
-    return shards;
+    return removeCopies(shards.stream().map(List::of).toList(), Shard::id, definition.equalFiles());
   }
 
   static List<Shard> groupByContent(List<ScannedFile> files, EqualFiles equalFiles) {
@@ -76,20 +79,40 @@ final class ShardGrouping {
           .computeIfAbsent(shard.locations().getFirst().path(), _ -> new ArrayList<>())
           .add(shard);
     }
-    Map<List<String>, String> pathsByContent = new HashMap<>();
+    return removeCopies(
+        rangesByPath.values(), shard -> shard.locations().getFirst().path(), equalFiles);
+  }
+
+  /** Each element of {@code files} has the ranges of one file. */
+  private static List<Shard> removeCopies(
+      Collection<List<Shard>> files, Function<Shard, String> formatName, EqualFiles equalFiles) {
+    Map<List<String>, String> namesByContent = new HashMap<>();
     List<Shard> kept = new ArrayList<>();
-    rangesByPath.forEach((path, ranges) -> {
+    for (List<Shard> ranges : files) {
+      String name = formatName.apply(ranges.getFirst());
+      String path = ranges.getFirst().locations().getFirst().path();
       String original =
           ranges.stream().allMatch(range -> range.rowCount() == 0)
               ? null
-              : pathsByContent.putIfAbsent(ranges.stream().map(Shard::checksum).toList(), path);
+              : namesByContent.putIfAbsent(
+                  ranges.stream()
+                      .map(range -> getContentKey(range.checksum(), path, equalFiles))
+                      .toList(),
+                  name);
       if (original == null || equalFiles == EqualFiles.DISTINCT) {
         kept.addAll(ranges);
       } else if (equalFiles == EqualFiles.REFUSE) {
-        throw createEqualFilesError(original, path);
+        throw createEqualFilesError(original, name);
       }
-    });
+    }
     return kept;
+  }
+
+  /** Equal files of two partitions are not refused, even if the directories are no columns. */
+  private static String getContentKey(String checksum, String path, EqualFiles equalFiles) {
+    return equalFiles == EqualFiles.REFUSE
+        ? checksum + PartitionDirectories.parsePartition(path)
+        : checksum;
   }
 
   private static KeymineException createEqualFilesError(String first, String second) {
@@ -102,7 +125,7 @@ final class ShardGrouping {
   /** Files without rows are all alike, so their content says nothing about being replicas. */
   private static String getGroupKey(ScannedFile file, EqualFiles equalFiles) {
     if (equalFiles != EqualFiles.DISTINCT && file.scan().rowCount() > 0) {
-      return "content " + file.scan().checksum();
+      return "content " + getContentKey(file.scan().checksum(), file.location().path(), equalFiles);
     }
     return "path "
         + (equalFiles == EqualFiles.REPLICAS ? file.location().path() : file.formatLocation());

@@ -7,6 +7,7 @@ import dev.keymine.engine.encoding.run.ShardAdoption;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.rpc.Transport;
+import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.SchemaUnion;
 import dev.keymine.storage.spi.CatalogTable;
 import dev.keymine.storage.spi.DeleteFile;
@@ -90,7 +91,7 @@ public final class SharedTable {
       return null;
     }
     // Otherwise an absent worker may have a later version at the path, or shards of its own.
-    boolean tableStated = inCatalog || definition.expectedShardCount() >= 0;
+    boolean tableStated = inCatalog || definition.hasShardCount();
     WorkerCalls calls =
         new WorkerCalls(
             transport, tableStated ? liveWorkerIds : workerIds, /* toleratesLoss= */ tableStated);
@@ -241,10 +242,9 @@ public final class SharedTable {
     String table = String.join(", ", definition.patterns());
     if (plan.kind() == TableSource.Kind.FILES) {
       SnapshotFiles.checkNoVersion(definition);
-      FileNameEvidence.checkNames(
-          definition,
-          plan.files().stream().map(ShardFile::getPath).toList(),
-          plan.unfilteredPaths());
+      if (!plan.files().isEmpty()) {
+        FileSetRules.checkFiles(definition, List.of(plan.listing()));
+      }
     } else if (definition.inputOptions().hasCsvOptions() || options.partitionColumns() != null) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
@@ -369,8 +369,8 @@ public final class SharedTable {
     return file.file().sizeBytes() == stored.file().sizeBytes()
         && (schema.columns().stream()
                 .noneMatch(column -> column.origin() == TableColumn.Origin.DIRECTORY)
-            || TableCoverage.listPartitionDirectories(file.getPath())
-                .equals(TableCoverage.listPartitionDirectories(stored.getPath())))
+            || PartitionDirectories.parsePartition(file.getPath())
+                .equals(PartitionDirectories.parsePartition(stored.getPath())))
         && checksums
             .computeIfAbsent(file, computeChecksum)
             .equals(checksums.computeIfAbsent(stored, computeChecksum));

@@ -34,8 +34,8 @@ public final class SnapshotBuilder {
   private SnapshotBuilder() {}
 
   /**
-   * Like {@link #build}, but refuses patterns unless a shard count or the cluster's size states
-   * what the whole table is.
+   * Like {@link #build}, but without a shard count or a manifest, the registered workers must be
+   * the whole cluster.
    *
    * @param workerIds every registered worker, live or not
    * @param declaredWorkerCount the cluster's declared size, or 0 if none is declared

@@ -53,7 +53,7 @@ final class SnapshotFiles {
     return pathsByWorker;
   }
 
-  /** With a {@code coverage}, also refuses files that may be only a part of the table. */
+  /** With a {@code coverage}, also requires a listing from each worker of the cluster. */
   static Map<String, List<String>> listPatterns(
       WorkerCalls calls, SnapshotDefinition definition, @Nullable TableCoverage coverage) {
     Map<String, ListFiles.Result> listings = listWorkers(calls, definition);
@@ -67,9 +67,6 @@ final class SnapshotFiles {
           ErrorCode.INVALID_ARGUMENT,
           "No data file matches " + String.join(", ", unmatchedPatterns));
     }
-    if (coverage != null) {
-      coverage.checkListings(listings);
-    }
     Map<String, List<String>> pathsByWorker = groupPaths(listings, definition);
     if (pathsByWorker.isEmpty()) {
       calls.checkNoLoss();
@@ -80,10 +77,11 @@ final class SnapshotFiles {
       fileCount += paths.size();
     }
     InputErrors.checkFileCount(fileCount);
-    FileNameEvidence.checkNames(
-        definition,
-        pathsByWorker.values().stream().flatMap(List::stream).toList(),
-        listings.values().stream().flatMap(listing -> listing.paths().stream()).toList());
+    FileSetRules.checkFiles(
+        definition, listings.values().stream().map(ListFiles.Result::files).toList());
+    if (coverage != null) {
+      TableCoverage.checkClusterSize(coverage.declaredWorkerCount(), listings.size());
+    }
     // Merging replicas can only lower the count, so some mismatches are known before the scan.
     if (fileCount < definition.expectedShardCount()
         || definition.equalFiles() == SnapshotDefinition.EqualFiles.DISTINCT) {
@@ -93,7 +91,9 @@ final class SnapshotFiles {
   }
 
   static Map<String, List<String>> checkManifest(WorkerCalls calls, SnapshotDefinition definition) {
-    checkShardCount(definition, definition.shards().size());
+    if (definition.equalFiles() != SnapshotDefinition.EqualFiles.REPLICAS) {
+      checkShardCount(definition, definition.shards().size());
+    }
     Set<String> workerIds = new HashSet<>(calls.listLiveIds());
     Map<String, List<String>> pathsByWorker = new LinkedHashMap<>();
     long fileCount = 0;
@@ -117,10 +117,7 @@ final class SnapshotFiles {
             workerId ->
                 calls.call(
                     workerId,
-                    new VerifyFiles(
-                        Objects.requireNonNull(pathsByWorker.get(workerId)),
-                        definition.inputOptions().table(),
-                        null)));
+                    new VerifyFiles(Objects.requireNonNull(pathsByWorker.get(workerId)), null)));
     return pathsByWorker;
   }
 
@@ -132,7 +129,7 @@ final class SnapshotFiles {
   }
 
   static void checkShardCount(SnapshotDefinition definition, long shardCount) {
-    if (definition.expectedShardCount() >= 0 && shardCount != definition.expectedShardCount()) {
+    if (definition.hasShardCount() && shardCount != definition.expectedShardCount()) {
       throw new KeymineException(
           ErrorCode.INVALID_INPUT,
           "Found %d shards, but --expect-shards is %d"

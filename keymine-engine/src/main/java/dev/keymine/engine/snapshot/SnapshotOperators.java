@@ -7,7 +7,7 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.NamedFiles;
-import dev.keymine.storage.PathAliasResolver;
+import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.SchemaUnion;
 import dev.keymine.storage.ShardChecksums;
 import dev.keymine.storage.ShardReaders;
@@ -19,9 +19,10 @@ import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -63,21 +64,17 @@ public final class SnapshotOperators {
 
   private Acknowledgement checkFiles(VerifyFiles request) {
     DataRoot dataRoot = context.getStorage().withScope(request.scope()).dataRoot();
-    Map<Path, List<String>> pathsByFile = new LinkedHashMap<>();
+    Map<Map.Entry<Path, Set<String>>, String> pathsByFile = new HashMap<>();
     for (String path : request.paths()) {
-      pathsByFile.computeIfAbsent(dataRoot.resolveFile(path), _ -> new ArrayList<>(1)).add(path);
-    }
-    PathAliasResolver resolver = new PathAliasResolver(dataRoot, request.table());
-    for (List<String> filePaths : pathsByFile.values()) {
-      for (List<String> paths : resolver.groupPaths(filePaths).values()) {
-        if (paths.size() > 1) {
-          throw new KeymineException(
-              ErrorCode.INVALID_ARGUMENT,
-              "The manifest lists one file twice, as "
-                  + paths.getFirst()
-                  + " and as "
-                  + paths.get(1));
-        }
+      // A manifest may state that several partitions have the rows of one file.
+      String otherPath =
+          pathsByFile.putIfAbsent(
+              Map.entry(dataRoot.resolveFile(path), PartitionDirectories.parsePartition(path)),
+              path);
+      if (otherPath != null) {
+        throw new KeymineException(
+            ErrorCode.INVALID_ARGUMENT,
+            "The manifest lists one file twice, as " + otherPath + " and as " + path);
       }
     }
     NamedFiles.checkLocalFiles(dataRoot, request.paths());

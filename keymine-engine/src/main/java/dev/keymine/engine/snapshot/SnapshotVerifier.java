@@ -5,6 +5,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.Transport;
+import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
@@ -98,11 +99,11 @@ public final class SnapshotVerifier {
 
   /** A snapshot lacks the copies of a worker that was down when it was created. */
   private static boolean isReplica(Snapshot snapshot, String path, String checksum) {
-    List<String> partitions = TableCoverage.listPartitionDirectories(path);
+    Set<String> partitions = PartitionDirectories.parsePartition(path);
     return snapshot.shards().stream()
         .anyMatch(shard ->
             shard.checksum().startsWith(checksum)
-                && TableCoverage.listPartitionDirectories(shard.locations().getFirst().path())
+                && PartitionDirectories.parsePartition(shard.locations().getFirst().path())
                     .equals(partitions));
   }
 

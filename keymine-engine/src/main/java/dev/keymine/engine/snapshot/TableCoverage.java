@@ -4,10 +4,11 @@ import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.FilePaths;
+import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,38 +16,15 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The evidence that patterns select the whole table once, for a definition that states no shard
- * count.
+ * The evidence that all workers were listed, and that no replica counts as a shard, for a
+ * definition that states no shard count.
  *
  * @param declaredWorkerCount the cluster's declared size, or 0 if none is declared
  */
 record TableCoverage(int declaredWorkerCount, EqualFiles equalFiles) {
-  private static final int MAX_LISTED_GAP_COUNT = 5;
-
   /** Returns whether a definition of plain files has a manifest or a shard count. */
   static boolean isTableStated(SnapshotDefinition definition) {
-    return !definition.shards().isEmpty() || definition.expectedShardCount() > 0;
-  }
-
-  /** Requires every declared worker, and a file wherever a pattern could match one. */
-  void checkListings(Map<String, ListFiles.Result> listings) {
-    checkClusterSize(declaredWorkerCount, listings.size());
-    List<String> gaps = new ArrayList<>();
-    listings.forEach((workerId, listing) -> {
-      listing
-          .unmatchedPatterns()
-          .forEach(pattern -> gaps.add("%s (%s)".formatted(pattern, workerId)));
-      listing
-          .unmatchedDirectories()
-          .forEach(directory -> gaps.add("under %s/ (%s)".formatted(directory, workerId)));
-    });
-    if (!gaps.isEmpty()) {
-      throw createRefusal(
-          "No data file matches %s%s. Check that the disks are mounted"
-              .formatted(
-                  String.join(", ", gaps.stream().limit(MAX_LISTED_GAP_COUNT).toList()),
-                  gaps.size() > MAX_LISTED_GAP_COUNT ? ", ..." : ""));
-    }
+    return !definition.shards().isEmpty() || definition.hasShardCount();
   }
 
   /** Throws unless the registered workers are known to be all workers of the cluster. */
@@ -116,13 +94,9 @@ record TableCoverage(int declaredWorkerCount, EqualFiles equalFiles) {
 
   /** Returns the file's name after its {@code name=value} directories, which tell shards apart. */
   private static List<String> getPartitionedName(String path) {
-    List<String> name = new ArrayList<>(listPartitionDirectories(path));
-    name.add(path.substring(path.lastIndexOf('/') + 1));
+    List<String> name = new ArrayList<>(PartitionDirectories.parsePartition(path));
+    name.add(FilePaths.getName(path));
     return name;
-  }
-
-  static List<String> listPartitionDirectories(String path) {
-    return Arrays.stream(path.split("/", -1)).filter(segment -> segment.contains("=")).toList();
   }
 
   private static String formatShard(Shard shard) {
@@ -133,6 +107,6 @@ record TableCoverage(int declaredWorkerCount, EqualFiles equalFiles) {
   private static KeymineException createRefusal(String reason) {
     return new KeymineException(
         ErrorCode.INVALID_INPUT,
-        reason + ", or state the whole table with --expect-shards or --manifest");
+        reason + ", or state the whole table with --expect-shards N or --manifest");
   }
 }

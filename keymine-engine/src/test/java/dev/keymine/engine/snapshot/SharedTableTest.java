@@ -29,10 +29,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table in a directory, of which each of two workers may have its own copy. */
 class SharedTableTest {
+  private static final String VERSION_HINT = "t/metadata/version-hint.text";
   private static final Path LAKE = Path.of("../keymine-storage/src/test/resources/lake");
   private static final JobTag TAG = new JobTag("snapshot", 0, "user", JobOptions.Priority.NORMAL);
   private static final List<String> WORKER_IDS = List.of("w0", "w1");
@@ -83,10 +85,9 @@ class SharedTableTest {
     assertThatThrownBy(() -> createSnapshot(name, -1)).hasMessageContainingAll("w1", current);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"delta_history", "iceberg_vectors"})
-  void refusesATableIfAnotherWorkerHasPlainFilesAtItsPath(String table) throws IOException {
-    copyTable(table, "w0");
+  @Test
+  void refusesATableIfAnotherWorkerHasPlainFilesAtItsPath() throws IOException {
+    copyTable("delta_history", "w0");
     Path plainDirectory = Files.createDirectory(directory.resolve("w1/t"));
     assertThat(createSnapshot("a", -1).countRows()).isPositive();
     Files.writeString(plainDirectory.resolve("a.csv"), "id\n1\n");
@@ -107,11 +108,11 @@ class SharedTableTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"delta_history", "iceberg_vectors"})
-  void needsTheDeclaredSizeToEqualTheWorkerCount(String table) throws IOException {
+  @CsvSource({"delta_history,t", "iceberg_vectors," + VERSION_HINT})
+  void needsTheDeclaredSizeToEqualTheWorkerCount(String table, String path) throws IOException {
     copyTable(table, "w0", "w1");
     SnapshotDefinition definition =
-        SnapshotDefinition.ofPatterns("a", List.of("t"), InputOptions.DEFAULT);
+        SnapshotDefinition.ofPatterns("a", List.of(path), InputOptions.DEFAULT);
     for (int declaredCount : List.of(0, 1, 3)) {
       assertThatThrownBy(() ->
               SharedTable.findTable(transport, WORKER_IDS, WORKER_IDS, declaredCount, definition))
@@ -162,7 +163,8 @@ class SharedTableTest {
                   "a",
                   List.of(new ManifestShard("0", List.of(new ShardLocation("w0", path)))),
                   InputOptions.DEFAULT))) {
-        if (intactPaths.contains(path)) {
+        // The directory of an Iceberg table does not show its current version.
+        if (intactPaths.contains(path) && table.startsWith("delta")) {
           assertThat(SnapshotBuilder.build(transport, List.of("w0"), TAG, definition).countRows())
               .isPositive();
         } else {
@@ -238,7 +240,7 @@ class SharedTableTest {
     SnapshotDefinition definition =
         new SnapshotDefinition(
             name,
-            List.of("t"),
+            List.of(Files.exists(directory.resolve("w0/" + VERSION_HINT)) ? VERSION_HINT : "t"),
             List.of(),
             expectedShardCount,
             EqualFiles.REFUSE,

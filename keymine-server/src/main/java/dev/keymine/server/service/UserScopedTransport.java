@@ -54,8 +54,7 @@ final class UserScopedTransport implements Transport {
           new PlanTable(plan.patterns(), plan.options(), PathGrants.findScope(user));
       case ListFiles listing ->
           new ListFiles(listing.patterns(), listing.table(), PathGrants.findScope(user));
-      case VerifyFiles files ->
-          new VerifyFiles(files.paths(), files.table(), findScope(files.paths().getFirst()));
+      case VerifyFiles files -> new VerifyFiles(files.paths(), findScope(files.paths().getFirst()));
       case InferSchema inference ->
           new InferSchema(
               inference.files(),

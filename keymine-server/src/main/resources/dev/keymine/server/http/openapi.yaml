@@ -490,7 +490,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: setClusterSize
-      summary: Declare how many workers a snapshot without expect_shards requires (admin)
+      summary: Declare how many workers a snapshot without a number in expect_shards requires (admin)
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ClusterSize"}}}
@@ -742,8 +742,10 @@ components:
             properties:
               id: {type: [string, "null"]}
               locations: {type: array, items: {$ref: "#/components/schemas/ShardLocation"}}
-        expect_shards: {type: [integer, "null"], format: int64, minimum: 1}
-        equal_files: {enum: [refuse, replicas, distinct, null], default: refuse}
+        expect_shards:
+          description: The number of shards, or any. Plain files need it, unless shards or N-of-M names state them.
+          oneOf: [{type: integer, format: int64, minimum: 1}, {enum: [any, null]}]
+        equal_files: {enum: [refuse, replicas, distinct, null], description: "By default refuse, and distinct with shards."}
         delimiter: {type: [string, "null"]}
         header: {type: [boolean, "null"]}
         skip_lines: {type: [integer, "null"], format: int64, minimum: 0}

@@ -148,7 +148,7 @@ class BackupTest {
               "orders",
               List.of("orders.csv"),
               List.of(),
-              -1,
+              SnapshotDefinition.ANY_SHARD_COUNT,
               SnapshotDefinition.EqualFiles.REFUSE,
               InputOptions.DEFAULT);
       grown.getLeader().restoreBackup(User.ADMIN, new ByteArrayInputStream(createBackup(source)));

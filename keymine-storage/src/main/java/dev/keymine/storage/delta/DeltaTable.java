@@ -3,6 +3,7 @@ package dev.keymine.storage.delta;
 import dev.keymine.storage.lake.PartitionFilter;
 import dev.keymine.storage.lake.TablePaths;
 import dev.keymine.storage.spi.DeleteFile;
+import dev.keymine.storage.spi.FileListing;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.InputErrors;
@@ -105,7 +106,7 @@ public final class DeltaTable implements TableSource {
           columns.createSchema(),
           describeFiles(files, options),
           collectRowCounts(files),
-          List.of());
+          FileListing.EMPTY);
     } catch (RuntimeException | IOException e) {
       throw paths.describeFailure("Delta", e);
     }

@@ -37,17 +37,19 @@ public interface DataRoot {
     return expandPattern(pattern).pathsByFile().stream().map(List::getFirst).toList();
   }
 
-  /** Like {@link #listFiles}, and also reports where the pattern found nothing. */
+  /**
+   * Like {@link #listFiles}, with all paths of each file, and the directories that were searched.
+   */
   Expansion expandPattern(String pattern);
 
   /**
    * The sorted matches of a pattern.
    *
    * @param pathsByFile the paths of each file, which has several if symbolic links lead to it
-   * @param unmatchedDirectories those that a wildcard or a recursion entered, and that have no
-   *     match below them, like the mount point of a missing disk
+   * @param directories those whose files a wildcard or a recursion selects, each empty or with a
+   *     final slash
    */
-  record Expansion(List<List<String>> pathsByFile, List<String> unmatchedDirectories) {}
+  record Expansion(List<List<String>> pathsByFile, List<String> directories) {}
 
   /**
    * An absolute path of a file.

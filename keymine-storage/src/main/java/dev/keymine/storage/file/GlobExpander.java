@@ -14,12 +14,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * listed. An entry that cannot be read or named is an error, because skipping it could drop shards.
  */
 public final class GlobExpander {
+  /** Hadoop marks the directory {@code NAME} of an object store with {@code NAME_$folder$}. */
+  public static final String DIRECTORY_MARKER_SUFFIX = "_$folder$";
+
   static final String ANY_DIRECTORIES = "**";
 
   /** Bounds the listing of nested links, whose paths multiply. */
@@ -70,8 +73,8 @@ public final class GlobExpander {
   private int aliasCount;
   private int aliasLinkDepth;
 
-  /** The real path of each directory that a wildcard or a recursion selected. */
-  private final Map<Path, Path> enteredDirectories = new TreeMap<>();
+  /** The first path of each directory whose files a wildcard or a recursion selects. */
+  private final Map<Path, String> directoriesByRealPath = new LinkedHashMap<>();
 
   /** {@code resolver} returns the real path, or throws if the path may not be read. */
   GlobExpander(UnaryOperator<Path> resolver) {
@@ -87,28 +90,7 @@ public final class GlobExpander {
             .map(List::copyOf)
             .sorted(Comparator.comparing(paths -> paths.getFirst()))
             .toList(),
-        listUnmatchedDirectories());
-  }
-
-  private List<String> listUnmatchedDirectories() {
-    // Both the listed and the real path count, since a link may give a directory a second name.
-    Set<Path> ancestors = new HashSet<>();
-    files.forEach((realPath, paths) -> {
-      addAncestors(realPath, ancestors);
-      paths.forEach(path -> addAncestors(Path.of(path), ancestors));
-    });
-    return enteredDirectories.entrySet().stream()
-        .filter(
-            entry -> !ancestors.contains(entry.getKey()) && !ancestors.contains(entry.getValue()))
-        .map(entry -> entry.getKey().toString())
-        .toList();
-  }
-
-  private static void addAncestors(Path file, Set<Path> ancestors) {
-    Path parent = file.getParent();
-    while (parent != null && ancestors.add(parent)) {
-      parent = parent.getParent();
-    }
+        List.copyOf(directoriesByRealPath.values()));
   }
 
   /** Expands a directory entry that a wildcard or a recursion selected. */
@@ -118,14 +100,10 @@ public final class GlobExpander {
     if (isAlias && ++aliasCount > MAX_ALIAS_COUNT) {
       throw new KeymineException(
           ErrorCode.LIMIT_EXCEEDED,
-          "Symbolic links add more than the limit of %d paths to the same files and directories, such as %s"
+          "Symbolic links add more than the limit of %d paths to the same files and directories, such as %s; pass a pattern that omits the links"
               .formatted(MAX_ALIAS_COUNT, path));
     }
     expandPath(parent, path, segments, /* selected= */ true);
-    if (isAlias) {
-      // An unmatched directory is reported under its first path.
-      enteredDirectories.remove(path);
-    }
   }
 
   private void expandSegments(@Nullable Visit parent, Path path, List<String> segments) {
@@ -146,9 +124,6 @@ public final class GlobExpander {
             path, new IOException("it was listed, but does not exist"));
       }
     } else if (attributes.isDirectory()) {
-      if (selected) {
-        enteredDirectories.put(path, realPath);
-      }
       Map.Entry<Path, Integer> directory = Map.entry(realPath, segments.size());
       Visit visit = createVisit(parent, path, realPath, segments.size());
       boolean isAliasLink =
@@ -193,6 +168,9 @@ public final class GlobExpander {
     Path realPath = visit.realPath();
     String segment = segments.isEmpty() ? ANY_DIRECTORIES : segments.getFirst();
     List<String> rest = segments.isEmpty() ? segments : segments.subList(1, segments.size());
+    if (rest.isEmpty() && hasWildcard(segment)) {
+      directoriesByRealPath.putIfAbsent(realPath, path.toString().replaceFirst("(?<=[^/])$", "/"));
+    }
     if (segment.equals(ANY_DIRECTORIES)) {
       if (!segments.isEmpty()) {
         expandSegments(visit, path, rest);
@@ -259,8 +237,9 @@ public final class GlobExpander {
   }
 
   /** Follows Spark, for which {@code _name=value} is a partition directory. */
-  static boolean isMetadata(String name) {
+  public static boolean isMetadata(String name) {
     return name.startsWith(".")
+        || name.endsWith(DIRECTORY_MARKER_SUFFIX)
         || ((name.startsWith("_") || name.endsWith(".crc")) && !name.contains("="));
   }
 }

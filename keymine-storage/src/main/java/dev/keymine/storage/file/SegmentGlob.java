@@ -38,30 +38,56 @@ public final class SegmentGlob {
    * Returns whether the glob matches the file with these path segments, or a directory above it.
    */
   public boolean matchesPath(List<String> names) {
-    // Bit i is set if the first i segments can have consumed the names so far.
+    return computeStates(names, /* matchesHidden= */ false).get(segments.size());
+  }
+
+  /**
+   * Like {@link #matchesPath}, if wildcards also matched names such as {@code _a} and {@code .a}.
+   */
+  public boolean matchesHiddenPath(List<String> names) {
+    return computeStates(names, /* matchesHidden= */ true).get(segments.size());
+  }
+
+  /** Returns whether a wildcard or a recursion selects the files of the directory {@code names}. */
+  public boolean matchesDirectory(List<String> names) {
+    BitSet states = computeStates(names, /* matchesHidden= */ false);
+    int index = states.nextSetBit(0);
+    for (; index >= 0 && index < segments.size() - 1; index = states.nextSetBit(index + 1)) {
+      states.set(
+          index + 1,
+          states.get(index + 1) || segments.get(index).equals(GlobExpander.ANY_DIRECTORIES));
+    }
+    return states.get(segments.size())
+        || (index >= 0 && GlobExpander.hasWildcard(segments.getLast()));
+  }
+
+  /** Bit i of the result is set if the first i segments can consume {@code names}. */
+  private BitSet computeStates(List<String> names, boolean matchesHidden) {
     BitSet states = new BitSet();
     states.set(0);
     for (int nameIndex = 0; nameIndex < names.size(); nameIndex++) {
       String name = names.get(nameIndex);
+      boolean isHidden = !matchesHidden && GlobExpander.isMetadata(name);
       BitSet next = new BitSet();
       for (int i = states.nextSetBit(0); i >= 0; i = states.nextSetBit(i + 1)) {
         if (i == segments.size() || segments.get(i).equals(GlobExpander.ANY_DIRECTORIES)) {
-          next.set(i, next.get(i) || !GlobExpander.isMetadata(name));
+          next.set(i, next.get(i) || !isHidden);
           states.set(Math.min(i + 1, segments.size()));
-        } else if (matchesName(i, names.subList(0, nameIndex), name)) {
+        } else if (matchesName(i, names.subList(0, nameIndex), name, isHidden)) {
           next.set(i + 1);
         }
       }
       states = next;
     }
-    return states.get(segments.size());
+    return states;
   }
 
-  private boolean matchesName(int segmentIndex, List<String> directory, String name) {
+  private boolean matchesName(
+      int segmentIndex, List<String> directory, String name, boolean isHidden) {
     String segment = segments.get(segmentIndex);
     return segment.equals(name)
         || (matchers.get(segmentIndex).matchesName(name)
-            && (!GlobExpander.isMetadata(name) || GlobExpander.isMetadata(segment))
+            && (!isHidden || GlobExpander.isMetadata(segment))
             && !literalPaths.contains(
                 Stream.concat(directory.stream(), Stream.of(segment)).toList()));
   }

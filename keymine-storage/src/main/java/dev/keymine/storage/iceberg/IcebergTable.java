@@ -1,6 +1,7 @@
 package dev.keymine.storage.iceberg;
 
 import dev.keymine.storage.lake.TablePaths;
+import dev.keymine.storage.spi.FileListing;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.ShardFile;
@@ -8,6 +9,7 @@ import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSource;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.logging.Level;
@@ -33,7 +35,7 @@ public final class IcebergTable implements TableSource {
   private final FileStore store;
   private final String path;
 
-  /** {@code path} is the table's directory, or one of its metadata files. */
+  /** {@code path} is the table's directory, its version hint, or one of its metadata files. */
   public IcebergTable(FileStore store, String path) {
     this.store = store;
     this.path = path;
@@ -45,7 +47,10 @@ public final class IcebergTable implements TableSource {
       boolean namesFile = TablePaths.isIcebergMetadata(path);
       FileReference metadataFile = selectMetadata(options.version());
       TableMetadata metadata = MetadataFiles.readMetadata(store, metadataFile);
-      String directory = namesFile ? findDirectory(metadata) : path;
+      String directory =
+          namesFile
+              ? findDirectory(metadata)
+              : Objects.requireNonNullElse(TablePaths.findHintedTable(path), path);
       if (metadata.properties().containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
         throw new IOException("the table feature 'encryption' is not supported");
       }
@@ -69,7 +74,7 @@ public final class IcebergTable implements TableSource {
           columns.createSchema(scan.schema()),
           files,
           translator.getRowCounts(),
-          List.of());
+          FileListing.EMPTY);
     } catch (RuntimeException | IOException e) {
       throw new TablePaths(store, path, path).describeFailure("Iceberg", e);
     }
@@ -85,9 +90,14 @@ public final class IcebergTable implements TableSource {
   }
 
   private FileReference selectMetadata(@Nullable Long snapshotId) {
+    String hintedTable = TablePaths.findHintedTable(path);
+    if (hintedTable != null && snapshotId == null) {
+      return new MetadataFiles(store, hintedTable).selectHintedFile();
+    }
     return TablePaths.isIcebergMetadata(path)
         ? store.getFile(path)
-        : new MetadataFiles(store, path).selectFile(snapshotId);
+        : new MetadataFiles(store, Objects.requireNonNullElse(hintedTable, path))
+            .selectFile(snapshotId);
   }
 
   /** Returns the recorded location, unless the metadata file is part of a copy of the table. */

@@ -27,7 +27,6 @@ record MetadataFiles(FileStore store, String tableDirectory) {
   private static final Pattern HADOOP_NAME =
       Pattern.compile("v(\\d{1,18})(\\.gz)?\\.metadata\\.json(\\.gz)?");
 
-  private static final String HINT_NAME = "version-hint.text";
   private static final int MAX_HINT_BYTES = 64;
 
   /** Limits the files that are read only to word an error. */
@@ -35,18 +34,36 @@ record MetadataFiles(FileStore store, String tableDirectory) {
 
   private static final int MAX_CONCURRENT_READS = 8;
 
+  /** Returns the current file of a Hadoop table, or throws if its hint is invalid or outdated. */
+  FileReference selectHintedFile() {
+    List<FileStore.Entry> entries = listNewestFirst(tableDirectory + "/metadata");
+    FileReference hinted = findHintedFile(entries);
+    if (hinted == null) {
+      throw InputErrors.createInvalidInput(
+          tableDirectory + TablePaths.ICEBERG_VERSION_HINT,
+          "the hint is invalid, a version is missing, or a catalog has written to its directory; pass iceberg://CATALOG/NAMESPACE/TABLE, or the path of the metadata file that is current");
+    }
+    checkNotRelocated(hinted);
+    return hinted;
+  }
+
   /**
-   * Returns the current file of a Hadoop table, or else the newest that has {@code snapshotId}: a
-   * snapshot has the same rows in every file. Otherwise throws {@code INVALID_INPUT}.
+   * Returns a file that has {@code snapshotId}: a snapshot has the same rows in every file.
+   * Otherwise throws {@code INVALID_INPUT}, since a catalog that has taken over a Hadoop table can
+   * commit without a change to this directory.
    */
   FileReference selectFile(@Nullable Long snapshotId) {
     List<FileStore.Entry> entries = listNewestFirst(tableDirectory + "/metadata");
     FileReference hinted = findHintedFile(entries);
-    if (hinted != null) {
-      if (snapshotId == null) {
-        checkNotRelocated(hinted);
-      }
+    if (hinted != null && snapshotId != null) {
       return hinted;
+    }
+    if (hinted != null) {
+      checkNotRelocated(hinted);
+      throw InputErrors.createInvalidInput(
+          tableDirectory,
+          "its version hint is stale if a catalog manages this Iceberg table; pass iceberg://CATALOG/NAMESPACE/TABLE, or %s if it is a Hadoop table"
+              .formatted(tableDirectory + TablePaths.ICEBERG_VERSION_HINT));
     }
     for (FileStore.Entry entry : entries) {
       if (snapshotId != null && readMetadata(store, entry.file()).snapshot(snapshotId) != null) {
@@ -124,7 +141,7 @@ record MetadataFiles(FileStore store, String tableDirectory) {
 
   /** Returns -1 unless the hint is a number. */
   private long readHint() {
-    FileReference hint = store.findFile(tableDirectory + "/metadata/" + HINT_NAME);
+    FileReference hint = store.findFile(tableDirectory + TablePaths.ICEBERG_VERSION_HINT);
     if (hint == null || hint.sizeBytes() == 0 || hint.sizeBytes() > MAX_HINT_BYTES) {
       return -1;
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps the locations in a table's metadata to paths of {@code store}.
@@ -22,6 +23,8 @@ import java.util.regex.Pattern;
  *     is thereby read from its own files, and not from the original's.
  */
 public record TablePaths(FileStore store, String directory, String recordedDirectory) {
+  public static final String ICEBERG_VERSION_HINT = "/metadata/version-hint.text";
+
   private static final int MAX_CONCURRENT_LOOKUPS = 64;
   private static final Pattern S3_SCHEME = Pattern.compile("^s3[an]://");
   private static final Pattern FILE_SCHEME = Pattern.compile("^file:/+");
@@ -110,6 +113,14 @@ public record TablePaths(FileStore store, String directory, String recordedDirec
 
   public static boolean isIcebergMetadata(String path) {
     return path.endsWith(".metadata.json") || path.endsWith(".metadata.json.gz");
+  }
+
+  /** Returns the table's directory if {@code path} is the version hint of a Hadoop table. */
+  public static @Nullable String findHintedTable(String path) {
+    int end = path.length() - ICEBERG_VERSION_HINT.length();
+    return !("/" + path).endsWith(ICEBERG_VERSION_HINT)
+        ? null
+        : end < 0 ? "." : path.substring(0, end);
   }
 
   /** Like {@link #unifyS3Scheme}, and also removes {@code file:}. */

@@ -26,8 +26,7 @@ public interface TableSource {
    * @param schema null if it must be inferred from the files
    * @param files whole files, sorted by path
    * @param rowCounts by path, the rows that are not deleted, where the metadata records their count
-   * @param unfilteredPaths for {@code FILES}, the paths before the partition filter; otherwise
-   *     empty
+   * @param listing for {@code FILES}, the objects before the partition filter; otherwise empty
    */
   record Plan(
       Kind kind,
@@ -36,7 +35,7 @@ public interface TableSource {
       @Nullable TableSchema schema,
       List<ShardFile> files,
       Map<String, Long> rowCounts,
-      List<String> unfilteredPaths) {}
+      FileListing listing) {}
 
   /** Lists the files that the version and the partition filter of {@code options} select. */
   Plan planTable(TableOptions options);

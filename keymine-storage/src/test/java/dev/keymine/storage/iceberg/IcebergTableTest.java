@@ -16,7 +16,6 @@ import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TableSource;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -102,7 +101,7 @@ class IcebergTableTest extends IcebergFixture {
     }
     assertThatThrownBy(() -> readLines("db/t")).hasMessageContaining("v2.metadata.json");
     Files.writeString(metadata.resolve("version-hint.text"), "1\n");
-    assertThat(readLines("db/t")).hasSize(2);
+    assertThat(readLines("db/t/metadata/version-hint.text")).hasSize(2);
 
     table = catalog.registerTable(IDENTIFIER, second.toString());
     appendRows("2 id, 'c' v");
@@ -400,12 +399,12 @@ class IcebergTableTest extends IcebergFixture {
   void refusesAVersionHintAfterACatalogCommitsToAnotherSubdirectory() throws Exception {
     registerHadoopTable("db/t/relocated");
     appendRows("2 id, 'b' v");
-    assertThatThrownBy(() -> readLines("db/t")).hasMessageContaining("db/t/relocated/");
+    assertThatThrownBy(() -> readLines("db/t/metadata/version-hint.text"))
+        .hasMessageContaining("db/t/relocated/");
   }
 
   /** The commit changes no byte under the table's directory. */
   @Test
-  @ExpectedFailure(bug = "K12", message = "Expecting code to raise a throwable")
   void refusesAVersionHintAfterACatalogCommitsOutsideTheTable() throws Exception {
     registerHadoopTable("elsewhere");
     table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
@@ -425,7 +424,7 @@ class IcebergTableTest extends IcebergFixture {
       }
     }
     Files.writeString(metadata.resolve("version-hint.text"), "1\n");
-    assertThat(readLines("db/t")).containsExactly("1,a");
+    assertThat(readLines("db/t/metadata/version-hint.text")).containsExactly("1,a");
     table = catalog.registerTable(IDENTIFIER, first.toString());
     table
         .updateProperties()

@@ -158,6 +158,32 @@ class S3StoreTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"s3://bucket/t", "s3://bucket/t/*", "s3://bucket/t/**"})
+  void omitsAnEmptyObjectWithTheKeyOfADirectory(String pattern) throws IOException {
+    String objects =
+        (formatObject("t/2027") + formatObject("t/2027/empty.csv")).replace("<Size>1<", "<Size>0<")
+            + formatObject("t/2027/a.csv");
+    S3Store store =
+        startStore(exchange -> {
+          if (exchange.getRequestMethod().equals("HEAD")) {
+            exchange.sendResponseHeaders(404, -1);
+            exchange.close();
+          } else {
+            String query = exchange.getRequestURI().getQuery() + "&";
+            sendPage(exchange, query.contains("prefix=t/&") ? objects : "");
+          }
+        });
+    Storage storage =
+        new Storage(DirectoryDataRoot.createConfined(directory), directory, store.endpoint());
+    assertThat(
+            Objects.requireNonNull(TableDirectories.findSource(storage, List.of(pattern)))
+                .planTable(new TableOptions(null, false, null, null, store.endpoint(), null))
+                .files())
+        .map(file -> file.file().path())
+        .containsExactly("s3://bucket/t/2027/a.csv", "s3://bucket/t/2027/empty.csv");
+  }
+
+  @ParameterizedTest
   @CsvSource({"0,true", "40,true", "0,false", "40,false"})
   void retriesAListingThatIsCut(int sentBytes, boolean hasContentLength) throws IOException {
     byte[] page =

@@ -148,7 +148,9 @@ public final class WorkerBenchmark implements Callable<Integer> {
       List<JsonObject> nodes =
           readJson("cluster", "status", "--json", "--directory=" + clusterDirectory)
               .getObjects("nodes");
-      timeCommand("snapshot", List.of("snapshot", "create", "planted", "--path=*.csv"));
+      timeCommand(
+          "snapshot",
+          List.of("snapshot", "create", "planted", "--path=*.csv", "--expect-shards=any"));
       try {
         String jobId = runJob(nodes);
         printPhases(readJson("job", "status", jobId, "--json").getObject("stats"));

@@ -39,7 +39,7 @@ record SnapshotChecker(
             .collect(
                 Collectors.toMap(
                     event -> event.response().getString("id"), Event::endMicros, Math::min));
-    boolean hasExpectedCount = events.getFirst().request().hasValue("expect_shards");
+    boolean hasExpectedCount = events.getFirst().request().get("expect_shards") instanceof Number;
     for (Event event : responses) {
       long creationMicros =
           Objects.requireNonNull(creationMicrosById.get(event.response().getString("id")));

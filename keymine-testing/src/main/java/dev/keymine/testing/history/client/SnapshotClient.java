@@ -116,7 +116,7 @@ final class SnapshotClient {
     return request
         .set("path", catalog.getGlob(name.tableIndex(), name.isReplicated()))
         .set("equal_files", name.isReplicated() ? "replicas" : "refuse")
-        .set("expect_shards", shardCount < catalog.getWorkerIds().size() ? shardCount : null);
+        .set("expect_shards", shardCount < catalog.getWorkerIds().size() ? shardCount : "any");
   }
 
   private JsonObject createManifestEntry(SnapshotName name, int shardIndex) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.storage.spi.FileListing;
 import dev.keymine.storage.spi.InputOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class FileNameEvidenceTest {
+class FileSetRulesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -56,9 +57,23 @@ class FileNameEvidenceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a.csv a.csv.1",
+        "a.csv a.csv-20270101",
+        "part-1 part-1-a",
+        "a.csv a_2.csv",
+        "a.csv b_old.csv"
+      })
+  void acceptsSimilarNamesOfDistinctFiles(String names) {
+    assertThatCode(() -> checkNames(names)).doesNotThrowAnyException();
+  }
+
   private static void checkNames(String names) {
     List<String> paths = List.of(names.split(" ", -1));
-    FileNameEvidence.checkNames(
-        SnapshotDefinition.ofPatterns("a", List.of("t"), InputOptions.DEFAULT), paths, paths);
+    FileSetRules.checkFiles(
+        SnapshotDefinition.ofPatterns("a", List.of("t"), InputOptions.DEFAULT),
+        List.of(new FileListing(paths, List.of())));
   }
 }

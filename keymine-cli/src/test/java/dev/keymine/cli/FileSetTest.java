@@ -1,0 +1,272 @@
+package dev.keymine.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Which plain files form a table. Each layout is read from a local directory, from a worker's disk
+ * and from S3. A layout lists paths: each has one row of its own, or the content after a colon.
+ */
+class FileSetTest {
+  private static final String UUID = "5f0c1d2e-77aa-4b1c-9d3e-0a1b2c3d4e5f";
+  private static final AtomicInteger TABLE_COUNT = new AtomicInteger();
+
+  @TempDir static Path directory;
+  private static ClusterFixture cluster;
+  private static MinioServer minio;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    minio = new MinioServer(directory.resolve("minio"));
+    Files.writeString(directory.resolve("contract.yml"), "min_rows: 1\n");
+    cluster = ClusterFixture.start(directory);
+  }
+
+  @AfterAll
+  static void stopServers() throws Exception {
+    try (var _ = minio;
+        var _ = cluster) {
+      // Closes whichever have started.
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          part-00000.csv part-00002.csv _SUCCESS: .part-00000.csv.crc:x _metadata:x |             |2
+          day=1/part-0.csv day=1/part-2.csv _SUCCESS:                               |day=1        |2
+          day=1/h=0/part-0.csv day=1/h=0/part-2.csv _SUCCESS:                       |*/*/*.csv    |2
+          day=1/part-00000-UUID.c000.csv day=1/part-00007-UUID.c000.csv             |             |2
+          part-0.csv part-2.csv _spark_metadata/0:{'path':'file:///t/part-0.csv'}\\n{'path':'file:///t/part-2.csv'}||2
+          part-0.csv part-1.csv part-2.csv                                          |part-[02].csv|2
+          disk0/part-0.csv disk1/part-1.csv disk0/part-2.csv                        |             |3
+          part-0-0.csv part-0-1.csv part-1-0.csv part-2-0.csv part-2-1.csv          |             |5
+          part-20270108.csv part-20270111.csv 000000_0.csv 000000_0_copy_1.csv      |             |4
+          a.csv b.csv ._a.csv:x _empty.csv: _notes.txt:x .ipynb_checkpoints/a.csv   |             |2
+          a.csv _unknown.csv                                                        |[!_.]*       |1
+          a.csv b.txt._COPYING_                                                     |*.csv        |1
+          t/a.csv _temporary/0/b.csv                                                |t            |1
+          day=1/a.csv day=1_$folder$: day=2_$folder$: day=3: _temporary_$folder$:   |             |1
+          day=1/h=1/a.csv day=1/h=1_$folder$: day=1/h=2:                            |day=*/*      |1
+          p-tid-1-a.csv p-tid-2-a.csv _started_2: _committed_2:{'added':['p-tid-2-a.csv'],'removed':['p-tid-1-a.csv']}||1
+          d=1/p-tid-1-a.csv d=1/p-tid-1-b.csv d=1/old.csv d=1/_committed_1:{'added':['p-tid-1-a.csv'],'removed':[]}|*/*.csv|2
+          a.csv b.csv _committed_vacuum7:{'added':[],'removed':['b.csv']}           |             |1
+          base_0000002/000000_0 delta_0000001_0000001_0000/000000_0                 |base_0000002 |1
+          code=01/a.csv code=1/a.csv code=A/a.csv code=NULL/a.csv                   |             |4
+          """)
+  void readsAWholeTable(String layout, @Nullable String pattern, long expectedRowCount)
+      throws IOException {
+    for (CommandResult result : readEverywhere(writeTable(layout), pattern)) {
+      assertThat(result.parseOutput().getLong("row_count")).isEqualTo(expectedRowCount);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          part-00000.csv part-00002.csv                                   |        |part-00001*
+          d=1/part-0.csv d=1/part-2.csv d=2/part-1.csv                    |*/*.csv |d=1/part-1*
+          a/part-0.csv a/part-2.csv b/part-0.csv b/part-1.csv b/part-2.csv|        |gap in the numbers
+          part-00000-UUID-c000.csv part-00002-UUID-c000.csv               |        |no _SUCCESS
+          d=1/x-0-of-2.csv d=2/x-1-of-2.csv                               |        |x-1-of-2.csv
+          a.csv _temporary/0/b.csv                                        |*.csv   |_temporary
+          d=1/h=1/a.csv _temporary/0/d=1/b.csv _SUCCESS:                  |d=1/h=1 |_temporary
+          d=1/a.csv d=2/_temporary/0/b.csv                                |**/*.csv|d=2/_temporary
+          a.csv b.csv._COPYING_                                           |        |_COPYING_
+          d=1/a.csv d=2/b.csv._COPYING_                                   |*/*.csv |_COPYING_
+          a.csv _unknown.csv                                              |*.csv   |_unknown.csv
+          d=1/a.csv d=2/.b.csv                                            |        |.b.csv
+          east/a.csv _unknown/d=1/a.csv                                   |        |_unknown/d=1/a.csv
+          a.csv a_corrected.csv                                           |        |copy of
+          d=1/a.csv:id\\n1 d=1/b.csv:id\\n1                               |        |equal content
+          d=1/p-tid-1-a.csv d=1/_started_1:                               |*/*.csv |_started_1
+          p-tid-1-a.csv _committed_1:{'added':['p-tid-1-a.csv','b.csv'],'removed':[]}||b.csv: the file is missing
+          p-tid-1-a.csv _committed_1:                                     |        |_committed_1
+          base_0000002_v0000031/000000_0 delta_0000001_0000001/000000_0   |        |transactional
+          000000_0 base_0000002/000000_0                                  |000000_0 base_0000002|transactional
+          d=1/delta_0000001_0000001_0000/000000_0                         |*/*/*   |transactional
+          m=01/a.csv m=1/a.csv m=__HIVE_DEFAULT_PARTITION__/a.csv         |        |m=01
+          y=1/m=1.50/a.csv y=2/m=1.5/a.csv                                |*/*/*   |--partition-columns y,m
+          z=NULL/a.csv z=__HIVE_DEFAULT_PARTITION__/a.csv z=east/a.csv    |        |z=NULL
+          b=True/a.csv b=true/a.csv                                       |        |b=True
+          d=2027-1-8/a.csv d=2027-01-08/a.csv                             |        |d=2027-1-8
+          t=2027-01-08T09%3A00/a.csv t=2027-01-08%2009%3A00%3A00.0/a.csv  |        |two spellings
+          Day=1/a.csv day=2/a.csv                                         |        |only in case
+          """)
+  void refusesAnIncompleteOrDoubledTable(String layout, @Nullable String pattern, String message)
+      throws IOException {
+    readEverywhere(writeTable(layout), pattern).forEach(result -> result.assertFailure(2, message));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          part-0.csv part-2.csv             |           |--expect-shards=2                       |2
+          a.csv b.csv _temporary/0/c.csv    |a.csv b.csv|--expect-shards=2                       |2
+          a.csv b.csv c.csv._COPYING_       |a.csv b.csv|--expect-shards=2                       |2
+          a.csv _b.csv                      |a* _b.csv  |--expect-shards=any                     |2
+          a.csv a_old.csv                   |           |--expect-shards=2 --equal-files=distinct|2
+          a.csv:id\\n1 b.csv:id\\n1         |           |--equal-files=distinct                  |2
+          a.csv:id\\n1 b.csv:id\\n1         |           |--equal-files=replicas                  |1
+          base_1/a base_2/a delta_3_3/a     |base_2 delta_3_3|--expect-shards=2                  |2
+          m=01/a.csv m=1/a.csv              |           |--partition-columns=m                   |2
+          m=01/a.csv m=1/a.csv m=2/a.csv    |           |--where=m=2                             |1
+          d=1/a.csv d=2/_temporary/b.csv    |           |--where=d=1                             |1
+          """)
+  void acceptsTheAdviceOfARefusal(
+      String layout, @Nullable String patterns, String options, long expectedRowCount)
+      throws IOException {
+    for (CommandResult result :
+        readEverywhere(writeTable(layout), patterns, options.split(" ", -1))) {
+      assertThat(result.parseOutput().getLong("row_count")).isEqualTo(expectedRowCount);
+    }
+  }
+
+  @Test
+  void refusesAFilterThatSelectsOneOfTwoSpellings() throws IOException {
+    String table = writeTable("z=NULL/a.csv z=__HIVE_DEFAULT_PARTITION__/a.csv");
+    readEverywhere(table, null, "--where", "z IS NULL")
+        .forEach(result -> result.assertFailure(2, "z=NULL"));
+  }
+
+  @Test
+  void requiresAStatementOnlyForASnapshot() throws IOException {
+    String table = writeTable("a.csv b.csv");
+    createSnapshot(List.of(table)).assertFailure(2, "--expect-shards any");
+    createSnapshot(List.of("s3://lake/" + table)).assertFailure(2, "--expect-shards any");
+    createSnapshot(List.of("s3://lake/" + table + "/a.csv")).assertSuccess();
+    readEverywhere(table, null, "--expect-shards=3")
+        .forEach(result -> result.assertFailure(2, "Found 2 shards"));
+
+    String countedTable = writeTable("x-1-of-2.csv x-2-of-2.csv");
+    createSnapshot(List.of(countedTable)).assertSuccess();
+    createSnapshot(List.of("s3://lake/" + countedTable)).assertSuccess();
+    createSnapshot(List.of(countedTable, table)).assertFailure(2, "--expect-shards any");
+  }
+
+  @Test
+  void inspectsTheDirectoryOfPathsThatAShellExpanded() throws IOException {
+    String table =
+        writeTable(
+            "a.csv b.csv c.csv _SUCCESS: _committed_1:{'added':[],'removed':['c.csv']} _temporary/0/d.csv");
+    checkLocally(listPaths(table, "a.csv b.csv")).assertFailure(2, "_temporary");
+    Path root = getRoot().resolve(table);
+    Files.move(root.resolve("_temporary"), directory.resolve("removed"));
+    assertThat(
+            checkLocally(listPaths(table, "_SUCCESS _committed_1 a.csv b.csv c.csv"))
+                .parseOutput()
+                .getLong("row_count"))
+        .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"part-0.csv part-2.csv,part-3.csv", "x-1-of-3.csv x-3-of-3.csv,x-2-of-3.csv"})
+  void refusesAMissingNumberIfThePathsAreAllOfTheDirectory(String names, String otherName)
+      throws IOException {
+    checkLocally(listPaths(writeTable(names), names)).assertFailure(2, "the file is missing");
+    checkLocally(listPaths(writeTable(names + " " + otherName), names)).assertSuccess();
+  }
+
+  @Test
+  void refusesAPartialCopyAmongCountedPaths() throws IOException {
+    String names = "a.csv b.csv._COPYING_";
+    readEverywhere(writeTable(names), names, "--expect-shards=2")
+        .forEach(result -> result.assertFailure(2, "_COPYING_"));
+  }
+
+  @Test
+  void appliesTheOptionsOnWorkerProcesses() throws IOException {
+    Path table = getRoot().resolve(writeTable("a.csv:id\\n1\\n2 b.csv:id\\n1\\n2"));
+    TableLayoutTest.run("profile", table, "--workers=1").assertFailure(2, "equal content");
+    assertThat(
+            TableLayoutTest.profile(
+                table, "--workers=1", "--equal-files=replicas", "--expect-shards=1"))
+        .isEqualTo("UCC 0");
+  }
+
+  /** Returns the directory of the table, under the data root of a worker and in the bucket. */
+  private static String writeTable(String layout) throws IOException {
+    String table = "t" + TABLE_COUNT.incrementAndGet();
+    int rowId = 0;
+    for (String entry : layout.replace("UUID", UUID).split(" ", -1)) {
+      String[] fields = entry.split(":", 2);
+      Path file = getRoot().resolve(table).resolve(fields[0]);
+      Files.createDirectories(file.getParent());
+      Files.writeString(
+          file,
+          fields.length == 1
+              ? "id\n" + rowId++ + "\n"
+              : fields[1].replace('\'', '"').replace("\\n", "\n"));
+    }
+    minio.putDirectory(table, getRoot().resolve(table));
+    return table;
+  }
+
+  private static Path getRoot() {
+    return directory.resolve("data/worker-0");
+  }
+
+  private static List<String> listPaths(String table, @Nullable String patterns) {
+    return patterns == null
+        ? List.of(table)
+        : Stream.of(patterns.split(" ", -1)).map(pattern -> table + "/" + pattern).toList();
+  }
+
+  private static List<CommandResult> readEverywhere(
+      String table, @Nullable String patterns, String... options) {
+    List<String> paths = listPaths(table, patterns);
+    String[] statedOptions =
+        String.join(" ", options).contains("--expect-shards")
+            ? options
+            : Stream.concat(Stream.of(options), Stream.of("--expect-shards=any"))
+                .toArray(String[]::new);
+    return List.of(
+        checkLocally(paths, options),
+        createSnapshot(paths, statedOptions),
+        createSnapshot(paths.stream().map(path -> "s3://lake/" + path).toList(), statedOptions));
+  }
+
+  private static CommandResult checkLocally(List<String> paths, String... options) {
+    List<Object> command =
+        new ArrayList<>(
+            List.of("check", "--json", "--contract", directory.resolve("contract.yml")));
+    paths.forEach(path -> command.add(getRoot().resolve(path)));
+    command.addAll(List.of(options));
+    return CommandResult.runCommand(Map.of(), command.toArray());
+  }
+
+  private static CommandResult createSnapshot(List<String> paths, String... options) {
+    List<Object> command =
+        new ArrayList<>(
+            List.of("snapshot", "create", "s" + TABLE_COUNT.incrementAndGet(), "--json"));
+    paths.forEach(path -> command.add("--path=" + path));
+    if (paths.getFirst().startsWith("s3:")) {
+      command.add("--s3-endpoint=" + minio.getEndpoint());
+    }
+    command.addAll(List.of(options));
+    return cluster.runCommand(command.toArray());
+  }
+}

@@ -1,0 +1,247 @@
+package dev.keymine.engine.snapshot;
+
+import dev.keymine.storage.FilePaths;
+import dev.keymine.storage.PartitionDirectories;
+import dev.keymine.storage.file.GlobExpander;
+import dev.keymine.storage.file.SegmentGlob;
+import dev.keymine.storage.spi.InputErrors;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a missing file from the numbers in the names of the others. Each partition has its own
+ * numbers, which may be spread over workers and directories. A name that no wildcard or directory
+ * would match is not missing.
+ */
+final class NumberedFiles {
+  /** As in {@code part-00002-of-00006.csv}, which Beam, TensorFlow and Hugging Face write. */
+  private static final Pattern NUMBERED_NAME =
+      Pattern.compile("(.*\\D|)(\\d{1,6})([-_]of[-_](\\d{1,6}))(\\D.*|)");
+
+  /** As in {@code week_1_of_2026} and {@code day_1_of_202603}. */
+  private static final Pattern YEAR_OR_MONTH = Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])?");
+
+  private static final int MAX_DAY_OF_YEAR = 366;
+
+  /** As in {@code part-00002.csv}, and Hadoop's {@code part-r-00002}. */
+  private static final Pattern PART_NAME = Pattern.compile("(part-(?:[mr]-)?)(\\d{1,5})([-._].*|)");
+
+  /**
+   * Spark's name for a file in a partition directory. Only the tasks with rows of that partition
+   * write one, and a dynamic overwrite leaves no {@code _SUCCESS}.
+   */
+  private static final Pattern SPARK_PARTITION_SUFFIX =
+      Pattern.compile("-[-\\p{XDigit}]{36}(_\\d+)?\\.c\\d{3}.*");
+
+  /** The files whose names differ only in their index, and in the suffix after the size. */
+  private record NumberedSet(Set<String> partition, String prefix, String sizeText, int size) {}
+
+  private record NumberedName(String directory, int index, int digitCount, String suffix) {}
+
+  /** How often each index of a set occurs. Indexes count from 0 or 1. */
+  private static final class IndexCounts {
+    private final NavigableMap<Integer, Integer> counts = new TreeMap<>();
+    private final int firstIndex;
+    private final int endIndex;
+    private final int copyCount;
+
+    /** {@code defaultFirstIndex} applies if no name has the index 0 or {@code size}. */
+    IndexCounts(List<NumberedName> names, int size, int defaultFirstIndex) {
+      names.forEach(name -> counts.merge(name.index(), 1, Integer::sum));
+      firstIndex = counts.firstKey() == 0 ? 0 : counts.lastKey() == size ? 1 : defaultFirstIndex;
+      endIndex = firstIndex + size;
+      copyCount = Collections.max(counts.values());
+    }
+
+    boolean isMissing(int index) {
+      return index >= firstIndex && index < endIndex && counts.getOrDefault(index, 0) < copyCount;
+    }
+  }
+
+  private final Set<String> distinctPaths;
+  private final List<SegmentGlob> globs;
+
+  /** {@code lastSegments} are those of the patterns. */
+  NumberedFiles(Set<String> lastSegments, Set<String> distinctPaths) {
+    this.distinctPaths = distinctPaths;
+    globs = listNameGlobs(lastSegments, distinctPaths);
+  }
+
+  /**
+   * Throws {@code INVALID_INPUT} if a set of {@code N-of-M} names lacks a file, and returns whether
+   * each of {@code paths} belongs to a set.
+   */
+  boolean checkCountedSets(Collection<String> paths) {
+    Map<NumberedSet, List<NumberedName>> namesBySet = new LinkedHashMap<>();
+    for (String path : paths) {
+      Matcher name = NUMBERED_NAME.matcher(FilePaths.getName(path));
+      if (name.matches()) {
+        NumberedSet set =
+            new NumberedSet(
+                PartitionDirectories.parsePartition(path),
+                name.group(1),
+                name.group(3),
+                Integer.parseInt(name.group(4)));
+        namesBySet
+            .computeIfAbsent(set, _ -> new ArrayList<>())
+            .add(parseName(path, name.group(2), name.group(5)));
+      }
+    }
+    namesBySet.entrySet().removeIf(entry -> !isCount(entry.getKey(), entry.getValue()));
+    namesBySet.forEach((set, names) -> {
+      String missingName = findMissingName(set, names);
+      if (missingName != null) {
+        throw InputErrors.createInvalidInput(
+            names.getFirst().directory() + missingName,
+            "the file is missing, although the names of the others state %d files; restore it, or pass --expect-shards N to read the others"
+                .formatted(set.size()));
+      }
+    });
+    return namesBySet.values().stream().mapToInt(List::size).sum() == paths.size();
+  }
+
+  /**
+   * Throws {@code INVALID_INPUT} if fewer directories have some {@code part-N} than have a lower
+   * and a higher number. A job that has committed may have had empty tasks.
+   */
+  void checkPartNumbers(Set<String> committedDirectories) {
+    Map<NumberedSet, List<NumberedName>> namesBySet = new LinkedHashMap<>();
+    for (String path : distinctPaths) {
+      Matcher name = PART_NAME.matcher(FilePaths.getName(path));
+      if (name.matches()
+          && !committedDirectories.contains(FilePaths.getDirectory(path))
+          && !SPARK_PARTITION_SUFFIX.matcher(name.group(3)).matches()
+          && !NUMBERED_NAME.matcher(name.group()).matches()) {
+        namesBySet
+            .computeIfAbsent(
+                new NumberedSet(PartitionDirectories.parsePartition(path), name.group(1), "", 0),
+                _ -> new ArrayList<>())
+            .add(parseName(path, name.group(2), name.group(3)));
+      }
+    }
+    namesBySet.forEach(this::checkNoGap);
+  }
+
+  private void checkNoGap(NumberedSet set, List<NumberedName> names) {
+    NavigableMap<Integer, Set<String>> directoriesByIndex = new TreeMap<>();
+    for (NumberedName name : names) {
+      directoriesByIndex.computeIfAbsent(name.index(), _ -> new HashSet<>()).add(name.directory());
+    }
+    int firstIndex = directoriesByIndex.firstKey();
+    int[] counts = new int[directoriesByIndex.lastKey() - firstIndex + 1];
+    directoriesByIndex.forEach(
+        (index, directories) -> counts[index - firstIndex] = directories.size());
+    int[] laterMaxima = counts.clone();
+    for (int i = counts.length - 2; i >= 0; i--) {
+      laterMaxima[i] = Math.max(counts[i], laterMaxima[i + 1]);
+    }
+    NumberedName example =
+        Collections.min(names, Comparator.comparingInt(NumberedName::digitCount));
+    int earlierMaximum = 0;
+    for (int i = 0; i < counts.length; i++) {
+      if (counts[i] < Math.min(earlierMaximum, laterMaxima[i])) {
+        String stem = formatStem(set, example.digitCount(), firstIndex + i);
+        if (matchesPattern(stem + example.suffix())) {
+          throw InputErrors.createInvalidInput(
+              example.directory() + stem + "*",
+              "the file is missing: there is a gap in the numbers, and no _SUCCESS; restore it, or pass --expect-shards N if the load wrote no such file");
+        }
+      }
+      earlierMaximum = Math.max(earlierMaximum, counts[i]);
+    }
+  }
+
+  private static NumberedName parseName(String path, String indexText, String suffix) {
+    return new NumberedName(
+        FilePaths.getDirectory(path), Integer.parseInt(indexText), indexText.length(), suffix);
+  }
+
+  private static String formatStem(NumberedSet set, int digitCount, int index) {
+    return set.prefix()
+        + String.format(Locale.ROOT, "%0" + digitCount + "d", index)
+        + set.sizeText();
+  }
+
+  private boolean matchesPattern(String name) {
+    return globs.stream().anyMatch(glob -> glob.matchesPath(List.of(name)));
+  }
+
+  /** Returns whether the number after {@code of} can be the size of {@code set}. */
+  private static boolean isCount(NumberedSet set, List<NumberedName> names) {
+    int lastIndex = names.stream().mapToInt(NumberedName::index).max().orElseThrow();
+    String sizeDigits = set.sizeText().substring("-of-".length());
+    boolean isDate =
+        YEAR_OR_MONTH.matcher(sizeDigits).matches()
+            && names.stream().anyMatch(name -> name.digitCount() < sizeDigits.length())
+            && lastIndex <= MAX_DAY_OF_YEAR;
+    return !isDate && lastIndex <= set.size();
+  }
+
+  /**
+   * A suffix may name one of several sets, or one file, as a hash does. So an index is missing only
+   * if both readings lack it.
+   */
+  private @Nullable String findMissingName(NumberedSet set, List<NumberedName> names) {
+    IndexCounts all = new IndexCounts(names, set.size(), /* defaultFirstIndex= */ 0);
+    int digitCount = names.stream().mapToInt(NumberedName::digitCount).min().orElseThrow();
+    Map<String, IndexCounts> countsBySuffix = new TreeMap<>();
+    names.stream()
+        .collect(Collectors.groupingBy(NumberedName::suffix))
+        .forEach((suffix, group) ->
+            countsBySuffix.put(suffix, new IndexCounts(group, set.size(), all.firstIndex)));
+    // Sets that count from 0 and from 1 are not one set, and would fill each other's gaps.
+    boolean hasSeveralSets =
+        countsBySuffix.size() < names.size()
+            && all.firstIndex == 0
+            && all.counts.lastKey() == set.size();
+    // Bounds the work for names that state a large size.
+    int endIndex = Math.min(set.size() + 1, all.firstIndex + all.counts.size() + 100);
+    for (int index = all.firstIndex; index < endIndex; index++) {
+      if (!hasSeveralSets && !all.isMissing(index)) {
+        continue;
+      }
+      String stem = formatStem(set, digitCount, index);
+      for (Map.Entry<String, IndexCounts> entry : countsBySuffix.entrySet()) {
+        String name = stem + entry.getKey();
+        if (entry.getValue().isMissing(index) && matchesPattern(name)) {
+          return countsBySuffix.size() == 1 ? name : stem + "*";
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns what a file's name must match. A pattern that matches no file's name is a directory.
+   */
+  private static List<SegmentGlob> listNameGlobs(
+      Set<String> lastSegments, Collection<String> paths) {
+    Set<String> names = paths.stream().map(FilePaths::getName).collect(Collectors.toSet());
+    List<SegmentGlob> globs = new ArrayList<>();
+    for (String segment : lastSegments) {
+      if (!names.contains(segment)) {
+        List<String> segments = GlobExpander.hasWildcard(segment) ? List.of(segment) : List.of();
+        SegmentGlob glob = new SegmentGlob(segments);
+        globs.add(
+            names.stream().anyMatch(name -> glob.matchesPath(List.of(name)))
+                ? glob
+                : new SegmentGlob(List.of()));
+      }
+    }
+    return globs;
+  }
+}

@@ -1,0 +1,302 @@
+package dev.keymine.storage;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.file.GlobExpander;
+import dev.keymine.storage.file.SegmentGlob;
+import dev.keymine.storage.spi.FileListing;
+import dev.keymine.storage.spi.FileListing.Finding;
+import dev.keymine.storage.spi.FileListing.Kind;
+import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.FileStore;
+import dev.keymine.storage.spi.TableOptions;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Reads what writers leave beside their data files, on disk and in S3. It omits the files that are
+ * certainly no part of the table, and reports everything else as a {@link Finding}, since only the
+ * listings of all workers together decide. A directory is empty or ends with a slash. Not
+ * thread-safe.
+ */
+final class DirectoryInspector {
+  private static final String TEMPORARY_NAME = "_temporary";
+  private static final String SUCCESS_NAME = "_SUCCESS";
+  private static final int MAX_CONCURRENT_DIRECTORIES = 16;
+
+  /** Ignores the suffix of a compression. */
+  private static final Pattern EXTENSION =
+      Pattern.compile(".+?\\.(\\p{Alpha}\\p{Alnum}*)(?:\\.(?:gz|zst|bz2|xz|zip|deflate))?");
+
+  /** The entries that are not matches of the patterns. */
+  interface Entries {
+    /** Returns the names in {@code directory} that satisfy {@link #isInspectedName}. */
+    Collection<String> listNames(String directory);
+
+    /** Returns the size of a file that the patterns match. */
+    long getSizeBytes(String path);
+
+    /** Returns whether the patterns match the file at {@code path} under any of its paths. */
+    boolean isListed(String path);
+  }
+
+  private final FileStore store;
+  private final Entries entries;
+  private final TableOptions options;
+  private final Set<String> patterns;
+  private final List<SegmentGlob> globs = new ArrayList<>();
+  private final Set<String> extensions = new HashSet<>();
+  private final Set<String> obsoletePaths = new HashSet<>();
+  private final Set<Finding> findings = new LinkedHashSet<>();
+  private final Map<String, Collection<String>> namesByDirectory = new LinkedHashMap<>();
+  private final Map<String, Boolean> successByDirectory = new LinkedHashMap<>();
+
+  DirectoryInspector(
+      FileStore store, Entries entries, List<String> patterns, TableOptions options) {
+    this.store = store;
+    this.entries = entries;
+    this.options = options;
+    this.patterns = Set.copyOf(patterns);
+  }
+
+  static boolean isInspectedName(String name) {
+    return name.endsWith(FileListing.PARTIAL_COPY_SUFFIX)
+        || (GlobExpander.isMetadata(name) && !name.endsWith(".crc"));
+  }
+
+  /**
+   * Returns the listing of the matches {@code paths}.
+   *
+   * @param directories where the patterns could have matched a file
+   */
+  FileListing inspectFiles(List<String> paths, Collection<String> directories) {
+    Map<String, List<String>> pathsByDirectory = new LinkedHashMap<>();
+    directories.forEach(directory -> pathsByDirectory.put(directory, new ArrayList<>()));
+    for (String path : paths) {
+      if (isMarker(path)) {
+        obsoletePaths.add(path);
+      } else {
+        pathsByDirectory
+            .computeIfAbsent(FilePaths.getDirectory(path), _ -> new ArrayList<>())
+            .add(path);
+        extensions.add(parseExtension(FilePaths.getName(path)));
+      }
+    }
+    extensions.remove("");
+    Set<String> globPatterns = new HashSet<>(patterns);
+    paths.forEach(globPatterns::remove);
+    globPatterns.forEach(pattern -> globs.add(new SegmentGlob(splitPath(pattern))));
+
+    pathsByDirectory.keySet().removeIf(path -> PartitionDirectories.isExcluded(path, options));
+    pathsByDirectory.keySet().forEach(path -> namesByDirectory.put(path, entries.listNames(path)));
+    pathsByDirectory.forEach(this::inspectDirectory);
+    applyCommits(pathsByDirectory);
+    return new FileListing(
+        paths.stream().filter(path -> !obsoletePaths.contains(path)).toList(),
+        List.copyOf(findings));
+  }
+
+  /** A shell's {@code *} names markers too. An empty {@code day=1} stands for that directory. */
+  private boolean isMarker(String path) {
+    String name = FilePaths.getName(path);
+    return name.equals(SUCCESS_NAME)
+        || name.endsWith(GlobExpander.DIRECTORY_MARKER_SUFFIX)
+        || DatabricksCommits.MARKER_NAME.matcher(name).matches()
+        || (name.indexOf('=') > 0
+            && parseExtension(name).isEmpty()
+            && entries.getSizeBytes(path) == 0);
+  }
+
+  private void inspectDirectory(String directory, List<String> paths) {
+    int temporaryIndex = ("/" + directory).indexOf("/" + TEMPORARY_NAME + "/");
+    if (temporaryIndex >= 0) {
+      findings.add(
+          new Finding(
+              Kind.TEMPORARY_DIRECTORY, directory.substring(0, temporaryIndex) + TEMPORARY_NAME));
+    }
+    if (inspectJobDirectory(directory)) {
+      findings.add(new Finding(Kind.COMMITTED_DIRECTORY, directory));
+    }
+    boolean hasNamedFile = paths.stream().anyMatch(patterns::contains);
+    for (String name : namesByDirectory.getOrDefault(directory, List.of())) {
+      String path = directory + name;
+      if (name.endsWith(FileListing.PARTIAL_COPY_SUFFIX)) {
+        String finalPath =
+            path.substring(0, path.length() - FileListing.PARTIAL_COPY_SUFFIX.length());
+        if ((hasNamedFile || entries.isListed(path) || matchesPattern(finalPath))
+            && findFile(path).isPresent()) {
+          findings.add(new Finding(Kind.PARTIAL_COPY, path));
+        }
+      } else if (!globs.isEmpty()) {
+        streamHiddenFiles(path)
+            .filter(this::isOmittedDataFile)
+            .findFirst()
+            .ifPresent(file -> findings.add(new Finding(Kind.OMITTED_FILE, file)));
+      }
+    }
+  }
+
+  /**
+   * Reports the {@code _temporary} of a job that writes to {@code directory}, and returns whether
+   * it has a {@code _SUCCESS} or a streaming log. These lie above the partition directories.
+   */
+  private boolean inspectJobDirectory(String directory) {
+    Boolean knownResult = successByDirectory.get(directory);
+    if (knownResult != null) {
+      return knownResult;
+    }
+    Collection<String> names = namesByDirectory.get(directory);
+    if ((names == null || names.contains(TEMPORARY_NAME))
+        && isDirectory(directory + TEMPORARY_NAME)) {
+      findings.add(new Finding(Kind.TEMPORARY_DIRECTORY, directory + TEMPORARY_NAME));
+    }
+    boolean hasSuccess =
+        names == null
+            ? hasSuccessFile(directory)
+            : names.contains(SUCCESS_NAME) || names.contains(StreamingSink.LOG.substring(1));
+    String path = directory.substring(0, Math.max(0, directory.length() - 1));
+    if (FilePaths.getName(path).indexOf('=') > 0) {
+      hasSuccess |= inspectJobDirectory(FilePaths.getDirectory(path));
+    }
+    successByDirectory.put(directory, hasSuccess);
+    return hasSuccess;
+  }
+
+  /**
+   * S3 denies the request without a permission to list. A false result can only cause a refusal.
+   */
+  private boolean hasSuccessFile(String directory) {
+    try {
+      return store.findFile(directory + SUCCESS_NAME) != null;
+    } catch (KeymineException e) {
+      if (e.getCode() == ErrorCode.CANCELLED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /**
+   * Returns the entry at {@code path}, or the files of a directory that starts with {@code _}.
+   * macOS and Emacs keep {@code ._NAME} and {@code .#NAME} beside a file.
+   */
+  private Stream<String> streamHiddenFiles(String path) {
+    String name = FilePaths.getName(path);
+    if (name.startsWith("._") || name.startsWith(".#") || name.equals(TEMPORARY_NAME)) {
+      return Stream.empty();
+    }
+    boolean mayHaveFiles =
+        name.matches("_[^.]*")
+            && !isMarker(path)
+            && !path.endsWith(StreamingSink.LOG)
+            && isDirectory(path);
+    return mayHaveFiles ? streamFiles(path) : Stream.of(path);
+  }
+
+  private Stream<String> streamFiles(String directory) {
+    return Stream.concat(
+        readIfGranted(() -> store.listDirectory(directory, ""), List.<FileStore.Entry>of()).stream()
+            .filter(entry -> !GlobExpander.isMetadata(entry.name()))
+            .map(entry -> directory + "/" + entry.name()),
+        store.listSubdirectories(directory).stream()
+            .filter(name -> name.indexOf('=') > 0)
+            .flatMap(name -> streamFiles(directory + "/" + name)));
+  }
+
+  private boolean isOmittedDataFile(String path) {
+    if (!extensions.contains(parseExtension(FilePaths.getName(path))) || !matchesPattern(path)) {
+      return false;
+    }
+    return findFile(path).filter(file -> file.sizeBytes() > 0).isPresent()
+        && !entries.isListed(path);
+  }
+
+  private void applyCommits(Map<String, List<String>> pathsByDirectory) {
+    List<Map.Entry<String, Collection<String>>> directories =
+        namesByDirectory.entrySet().stream()
+            .filter(entry ->
+                entry.getValue().stream()
+                    .anyMatch(DatabricksCommits.MARKER_NAME.asMatchPredicate()))
+            .toList();
+    List<DatabricksCommits> commits =
+        Futures.mapConcurrently(
+            directories,
+            MAX_CONCURRENT_DIRECTORIES,
+            entry -> new DatabricksCommits(store, entry.getKey(), entry.getValue()));
+    for (int i = 0; i < commits.size(); i++) {
+      String directory = directories.get(i).getKey();
+      applyCommits(commits.get(i), directory, pathsByDirectory.getOrDefault(directory, List.of()));
+    }
+  }
+
+  private void applyCommits(DatabricksCommits commits, String directory, List<String> paths) {
+    if (commits.hasCommit()) {
+      findings.add(new Finding(Kind.COMMITTED_DIRECTORY, directory));
+    }
+    for (String path : paths) {
+      String startMarker = commits.findUncommittedJob(FilePaths.getName(path));
+      if (commits.isObsolete(FilePaths.getName(path))) {
+        obsoletePaths.add(path);
+      } else if (startMarker != null) {
+        findings.add(new Finding(Kind.UNCOMMITTED_FILE, path, startMarker));
+      }
+    }
+    Set<String> listedPaths = Set.copyOf(paths);
+    commits
+        .getCommitMarkersByName()
+        .forEach((name, commitMarker) -> {
+          if (!listedPaths.contains(directory + name) && matchesPattern(directory + name)) {
+            findings.add(new Finding(Kind.MISSING_FILE, directory + name, commitMarker));
+          }
+        });
+  }
+
+  private boolean matchesPattern(String path) {
+    List<String> names = splitPath(path);
+    return globs.stream().anyMatch(glob -> glob.matchesHiddenPath(names));
+  }
+
+  private List<String> splitPath(String path) {
+    return Stream.of(store.normalizePath(path).split("/", -1))
+        .filter(name -> !name.isEmpty() && !name.equals("."))
+        .toList();
+  }
+
+  private boolean isDirectory(String path) {
+    return readIfGranted(() -> store.isDirectory(path), false);
+  }
+
+  private Optional<FileReference> findFile(String path) {
+    return readIfGranted(() -> Optional.ofNullable(store.findFile(path)), Optional.empty());
+  }
+
+  /** A grant may cover a partition, and not the table's directory above it. */
+  private static <T> T readIfGranted(Supplier<T> read, T deniedResult) {
+    try {
+      return read.get();
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
+        throw e;
+      }
+      return deniedResult;
+    }
+  }
+
+  /** Returns the empty string if {@code name} has no extension. */
+  static String parseExtension(String name) {
+    Matcher extension = EXTENSION.matcher(name);
+    return extension.matches() ? extension.group(1) : "";
+  }
+}

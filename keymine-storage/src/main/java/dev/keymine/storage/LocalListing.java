@@ -1,0 +1,191 @@
+package dev.keymine.storage;
+
+import dev.keymine.storage.file.DataRoot;
+import dev.keymine.storage.file.GlobExpander;
+import dev.keymine.storage.file.LocalStore;
+import dev.keymine.storage.spi.FileListing;
+import dev.keymine.storage.spi.FileListing.Finding;
+import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.TableOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The plain files that patterns match under a data root. Not thread-safe. */
+public final class LocalListing implements DirectoryInspector.Entries {
+  private final DataRoot root;
+  private final List<String> patterns;
+  private final Map<Path, Set<String>> pathsByRealPath = new LinkedHashMap<>();
+  private final Set<String> directories = new LinkedHashSet<>();
+  private final List<String> unmatchedPatterns = new ArrayList<>();
+
+  /** Expands {@code patterns}. */
+  public LocalListing(DataRoot root, List<String> patterns) {
+    this.root = root;
+    this.patterns = patterns;
+    for (String pattern : patterns) {
+      DataRoot.Expansion expansion = root.expandPattern(pattern);
+      if (expansion.pathsByFile().isEmpty()) {
+        unmatchedPatterns.add(pattern);
+      }
+      directories.addAll(expansion.directories());
+      for (List<String> paths : expansion.pathsByFile()) {
+        pathsByRealPath
+            .computeIfAbsent(
+                root.resolveFile(paths.getFirst()), _ -> LinkedHashSet.newLinkedHashSet(1))
+            .addAll(paths);
+      }
+      InputErrors.checkFileCount(pathsByRealPath.size());
+    }
+  }
+
+  public List<String> getUnmatchedPatterns() {
+    return unmatchedPatterns;
+  }
+
+  /** Returns one path of each match, for a caller that takes no rows from them. */
+  public List<String> listMatches() {
+    return pathsByRealPath.values().stream().map(paths -> paths.iterator().next()).toList();
+  }
+
+  /**
+   * Lists each file once for each of its partitions, and refuses the files of a table format.
+   *
+   * @param options selects the partitions that are inspected; omits no file
+   */
+  public FileListing listFiles(TableOptions options) {
+    Map<String, List<String>> aliasesByPath = new LinkedHashMap<>();
+    List<Finding> findings = new ArrayList<>();
+    Map<Object, List<Set<String>>> filesByInode = new LinkedHashMap<>();
+    pathsByRealPath.forEach((realPath, paths) ->
+        filesByInode.computeIfAbsent(readInode(realPath), _ -> new ArrayList<>(1)).add(paths));
+    filesByInode.values().forEach(files -> selectPaths(files, aliasesByPath, findings));
+    InputErrors.checkFileCount(aliasesByPath.size());
+    List<String> paths = List.copyOf(aliasesByPath.keySet());
+    if (TableDirectories.namesOneFile(patterns, paths)) {
+      NamedFiles.checkLocalFiles(root, paths);
+      return new FileListing(paths, List.of());
+    }
+    FileListing listing =
+        new DirectoryInspector(new LocalStore(root), this, patterns, options)
+            .inspectFiles(paths, directories);
+    aliasesByPath.keySet().retainAll(Set.copyOf(listing.paths()));
+    TableDirectories.checkLocalFiles(root, aliasesByPath, options);
+    findings.addAll(listing.findings());
+    if (isExpandedWildcard(listing.paths())) {
+      findings.add(new Finding(FileListing.Kind.EXPANDED_WILDCARD, listing.paths().getFirst()));
+    }
+    return new FileListing(listing.paths(), findings);
+  }
+
+  /** Returns whether each of {@code paths} is named, and no file of their kind lies beside them. */
+  private boolean isExpandedWildcard(List<String> paths) {
+    if (paths.isEmpty() || !Set.copyOf(patterns).containsAll(paths)) {
+      return false;
+    }
+    Set<String> listedPaths = Set.copyOf(paths);
+    String extension = DirectoryInspector.parseExtension(FilePaths.getName(paths.getFirst()));
+    return paths.stream()
+        .map(FilePaths::getDirectory)
+        .distinct()
+        .flatMap(directory ->
+            readNames(directory, name -> !GlobExpander.isMetadata(name)).stream()
+                .filter(name -> DirectoryInspector.parseExtension(name).equals(extension))
+                .map(name -> directory + name))
+        .allMatch(listedPaths::contains);
+  }
+
+  /**
+   * Selects a path for each partition of one inode. A path with only some of another's partition
+   * values, as {@code current -> day=2} gives, states nothing new and is an alias.
+   *
+   * @param files the paths of each hard link
+   */
+  private static void selectPaths(
+      List<Set<String>> files, Map<String, List<String>> aliasesByPath, List<Finding> findings) {
+    Map<Integer, Set<Set<String>>> partitionsBySize =
+        files.stream()
+            .flatMap(Set::stream)
+            .map(PartitionDirectories::parsePartition)
+            .collect(Collectors.groupingBy(Set::size, Collectors.toSet()));
+    Map<Set<String>, String> pathsByPartition = new LinkedHashMap<>();
+    for (Set<String> paths : files) {
+      List<String> aliases = List.copyOf(paths);
+      Set<Set<String>> selectedPartitions = new LinkedHashSet<>();
+      for (String path : paths) {
+        Set<String> partition = PartitionDirectories.parsePartition(path);
+        boolean isAlias =
+            partitionsBySize.entrySet().stream()
+                .filter(entry -> entry.getKey() > partition.size())
+                .flatMap(entry -> entry.getValue().stream())
+                .anyMatch(other -> other.containsAll(partition));
+        if (!isAlias && selectedPartitions.add(partition)) {
+          aliasesByPath.put(path, aliases);
+          pathsByPartition.putIfAbsent(partition, path);
+        }
+      }
+    }
+    List<String> paths = List.copyOf(pathsByPartition.values());
+    for (int i = 0; paths.size() > 1 && i < paths.size(); i++) {
+      findings.add(
+          new Finding(FileListing.Kind.SHARED_INODE, paths.get(i), paths.get(i == 0 ? 1 : 0)));
+    }
+  }
+
+  /**
+   * Some FUSE file systems give all files one inode number, so the size and time must match too.
+   */
+  private static Object readInode(Path realPath) {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(realPath, BasicFileAttributes.class);
+      return List.of(
+          Objects.requireNonNullElse(attributes.fileKey(), realPath),
+          attributes.size(),
+          attributes.lastModifiedTime());
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(realPath, e);
+    }
+  }
+
+  @Override
+  public Collection<String> listNames(String directory) {
+    return readNames(directory, DirectoryInspector::isInspectedName);
+  }
+
+  private List<String> readNames(String directory, Predicate<String> filter) {
+    try (Stream<Path> entries = Files.list(root.resolvePath(directory + "."))) {
+      return entries.map(entry -> entry.getFileName().toString()).filter(filter).sorted().toList();
+    } catch (AccessDeniedException _) {
+      // The user has named each file here, since the expansion of a wildcard would have failed.
+      return List.of();
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(directory, e);
+    } catch (UncheckedIOException e) {
+      throw InputErrors.createUnavailable(directory, Objects.requireNonNull(e.getCause()));
+    }
+  }
+
+  @Override
+  public long getSizeBytes(String path) {
+    return new LocalStore(root).getFile(path).sizeBytes();
+  }
+
+  @Override
+  public boolean isListed(String path) {
+    return pathsByRealPath.containsKey(root.resolvePath(path));
+  }
+}
