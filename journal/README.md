@@ -66,6 +66,8 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [leader-overload](leader-overload.md) | Keeping the leader responsive under bursts |
 | Clients | [api-client](api-client.md) | The HTTP API and its client |
 | | [service](service.md) | Readers, sign-out, uploads, backups, certificates, a paused leader |
+| | [user-ids](user-ids.md) | Grants and ownership by id, and token rotation |
+| | [restore](restore.md) | Access after a restore, and uploads in backups |
 | | [startup](startup.md) | Startup time and JVM options |
 | Structure | [modules](modules.md) | Module boundaries |
 | Testing | [planted-table](planted-table.md) | The planted table |

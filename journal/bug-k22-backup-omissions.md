@@ -1,5 +1,7 @@
 # K22: a restore did not say which uploads and jobs it could not bring back
 
+Fixed in release 0.5.0; see [restore](restore.md). The rest describes release 0.4.0.
+
 **Found by** a review of the documented limits.
 
 **Symptom.** A backup has neither uploaded files nor unfinished jobs. It counted the jobs, and listed an upload like any other snapshot, so an operator could not

@@ -1,4 +1,6 @@
-# K39: a restore revives revoked access (open)
+# K39: a restore revives revoked access
+
+Fixed in release 0.5.0; see [restore](restore.md). The rest describes release 0.4.0.
 
 **Found by** a review of the documented limits.
 

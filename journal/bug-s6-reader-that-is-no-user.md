@@ -1,5 +1,7 @@
 # S6: a snapshot's reader did not have to be a user
 
+Fixed in release 0.5.0; see [user-ids](user-ids.md). The rest describes release 0.4.0.
+
 **Found by** a review of the checks of readers: uploads and `snapshot grant` had one that `snapshot create` lacked.
 
 **How it showed.** `snapshot create --readers ghost` succeeded. A user who was later added as `ghost` read the snapshot's results.

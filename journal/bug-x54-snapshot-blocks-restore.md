@@ -1,5 +1,7 @@
 # X54: a new snapshot blocked an unfinished restore
 
+Fixed in release 0.5.0; see [restore](restore.md). The rest describes release 0.4.0.
+
 **Found by** an independent tester of the operator's tools.
 
 **Symptom.** A snapshot with a name from the backup made each repetition fail, and could not be deleted before the restore had finished.

@@ -1,5 +1,7 @@
 # X69: a second restore into an emptied cluster restored nothing
 
+Fixed in release 0.5.0; see [restore](restore.md). The rest describes release 0.4.0.
+
 **Found by** an independent tester of the operator's tools.
 
 **Symptom.** After a restore and a `prune` of everything, `backup restore` of the same file printed "This backup was restored before", and exited with 0.

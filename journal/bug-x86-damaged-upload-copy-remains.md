@@ -1,4 +1,6 @@
-# X86 (open): a damaged copy of an upload outlasts its snapshot
+# X86: a damaged copy of an upload outlasts its snapshot
+
+Fixed in release 0.5.0; see [restore](restore.md). The rest describes release 0.4.0.
 
 **Found by** an independent tester of the cluster under load, whose checker compared the workers' files with the snapshots. A script repeated it in 2 of 2 runs.
 

@@ -133,6 +133,10 @@ class HttpApiTest {
     sendExpecting(403, ben, "POST", JOBS, "{'snapshot': 'after', 'options': {'priority': 'high'}}");
     sendExpecting(403, ben, "POST", "/api/v1/users", "{'name': 'dora', 'admin': true}");
     sendExpecting(403, ben, "GET", "/api/v1/users", "");
+    sendExpecting(403, ben, "GET", "/api/v1/unconfirmed", "");
+    sendExpecting(403, ben, "POST", "/api/v1/users/ana/token", "{}");
+    sendExpecting(403, ben, "PUT", "/api/v1/users/ben/permissions", "{'admin': true}");
+    sendExpecting(403, ben, "POST", "/api/v1/users/ben/confirm", "{}");
     sendExpecting(403, ben, "GET", "/api/v1/audit", "");
     sendExpecting(403, ben, "GET", "/api/v1/backup", "");
     sendExpecting(403, ben, "GET", "/api/v1/restore", "");
@@ -412,6 +416,9 @@ class HttpApiTest {
     sendExpecting(200, ana, "POST", SNAPSHOTS + "/unused/readers", "{'add': ['*']}");
     sendExpecting(404, ana, "DELETE", SNAPSHOTS + "/unused?id=other", "");
     sendExpecting(204, ana, "DELETE", SNAPSHOTS + "/unused", "");
+    sendExpecting(200, admin, "POST", "/api/v1/users/ben/token", "{}");
+    sendExpecting(204, admin, "PUT", "/api/v1/users/ben/permissions", "{'monitor': true}");
+    sendExpecting(204, admin, "POST", "/api/v1/users/ben/confirm", "{}");
     sendExpecting(204, admin, "DELETE", "/api/v1/users/ben", "");
     sendExpecting(204, admin, "PUT", "/api/v1/workers/worker-1/drain", "");
     sendExpecting(204, admin, "DELETE", "/api/v1/workers/worker-1/drain", "");

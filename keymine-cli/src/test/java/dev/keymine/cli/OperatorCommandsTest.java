@@ -71,10 +71,17 @@ class OperatorCommandsTest {
     try (ClusterFixture target = ClusterFixture.start(directory.resolve("target"))) {
       assertRefusesDamage(target, backup);
       assertThat(target.runCommand("backup", "restore", backup, "--dry-run").error())
-          .contains("would revive");
+          .contains("would add");
       runAs(target, token, "job", "list").assertFailure(1, "refused the token");
       assertThat(target.runCommand("backup", "restore", backup).error())
-          .contains("restore revived");
+          .contains("keymine user confirm");
+      assertThat(target.runCommand("backup", "restore", backup).error())
+          .contains("nothing changes");
+      runAs(target, token, "job", "list").assertFailure(1, "keymine user confirm ana");
+      assertThat(target.runCommand("user", "list").assertSuccess()).contains("unconfirmed");
+      assertThat(target.runCommand("user", "review").assertSuccess()).contains("ana");
+      token = target.runCommand("user", "rotate", "ana").assertSuccess().strip();
+      target.runCommand("user", "confirm", "--all").assertSuccess();
 
       target.killNode(target.listCoordinators(true).getFirst().getString("id"));
       assertThat(runAs(target, token, "job", "list", "--json").assertSuccess()).isEqualTo(jobs);
@@ -101,8 +108,7 @@ class OperatorCommandsTest {
               .strip());
 
       assertPrunes(target, token, jobIds);
-      assertThat(target.runCommand("backup", "restore", backup).error())
-          .contains("nothing changes");
+      target.runCommand("backup", "restore", backup).assertFailure(2, "deleted since");
     }
   }
 

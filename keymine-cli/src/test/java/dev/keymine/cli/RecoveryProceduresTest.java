@@ -75,8 +75,7 @@ class RecoveryProceduresTest {
       }
     }
     runKeymine(commands.get(1));
-    assertThat(runKeymine(commands.get(2)))
-        .contains("Upload earlier of admin needs its file earlier.csv");
+    assertThat(runKeymine(commands.get(2))).contains("Uploaded files: earlier");
     cluster.startNodes();
 
     assertRecovered();

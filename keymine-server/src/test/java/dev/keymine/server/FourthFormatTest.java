@@ -4,8 +4,10 @@ import static dev.keymine.server.ReleaseFixture.assertContains;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,8 +36,7 @@ class FourthFormatTest {
   void restoresTheBackup() throws Exception {
     api = new TestApi(new TestCluster(directory, 1, 0));
     byte[] backup = Files.readAllBytes(FIXTURE.directory().resolve("backup.zip"));
-    TestApi.requireBody(
-        api.sendBytes("POST", "/restore", backup, api.getCluster().getAdminToken()));
+    api.restoreAndConfirm(backup);
     assertStoredObjects();
   }
 
@@ -64,6 +65,8 @@ class FourthFormatTest {
     assertThat(api.getJson("/snapshots").get("snapshots")).hasSameSizeAs(snapshots);
     for (JsonNode expected : snapshots) {
       String path = "/snapshots/" + expected.get("name").asText();
+      ((ArrayNode) expected.get("readers"))
+          .removeIf(reader -> List.of("anna", "dora").contains(reader.asText()));
       assertContains(api.getJson(path), expected, path);
     }
     JsonNode jobs = FIXTURE.readResponse("final-jobs.json");
@@ -72,6 +75,28 @@ class FourthFormatTest {
       String path = "/jobs/" + expected.get("id").asText();
       assertContains(api.getJson(path), expected, path);
       FIXTURE.assertStoredResult(api, path, expected);
+    }
+    assertAccessFollowsUsers();
+  }
+
+  private void assertAccessFollowsUsers() throws Exception {
+    // In that release, a revocation and an addition replaced a token.
+    String carl = FIXTURE.readResponse("tokens.json").get("carl").asText();
+    assertThat(api.getJson("/snapshots", carl).get("snapshots").findValuesAsText("owner"))
+        .containsExactly("carl", "ana", "admin", "admin");
+    String repeated = api.submitJob("{'snapshot': 'salaries', 'request_id': 'first'}", carl);
+    assertThat(api.listJobPaths().get(2)).isEqualTo(repeated);
+    for (String name : List.of("anna", "dora")) {
+      String token = api.addUser("{'name': '%s'}".formatted(name));
+      assertThat(
+              api.getJson("/snapshots", token)
+                  .get("snapshots")
+                  .valueStream()
+                  .map(snapshot -> snapshot.get("name").asText()))
+          .containsExactly("zips");
+      assertThat(api.getJson("/jobs", token).get("jobs")).isEmpty();
+      assertThat(api.getJson("/user", token).get("reused_name").asBoolean())
+          .isEqualTo(name.equals("dora"));
     }
   }
 }

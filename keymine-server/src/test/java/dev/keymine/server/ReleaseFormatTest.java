@@ -88,8 +88,7 @@ class ReleaseFormatTest {
   void restoresTheBackup() throws Exception {
     api = new TestApi(new TestCluster(directory, 1, 0));
     byte[] backup = Files.readAllBytes(fixture.directory().resolve("backup.zip"));
-    TestApi.requireBody(
-        api.sendBytes("POST", "/restore", backup, api.getCluster().getAdminToken()));
+    api.restoreAndConfirm(backup);
     assertStoredObjects(/* withUploads= */ release != Release.SECOND);
     assertThat(api.listJobPaths()).hasSize(FINAL_JOB_COUNT);
   }

@@ -68,11 +68,11 @@ class RestoreHeapTest {
             .map(large -> new SnapshotRecord(new SnapshotView(large, "admin", List.of(), 0), "x"))
             .toList();
     Backup.Settings settings =
-        new Backup.Settings(List.of(), Map.of(), 0, List.of(), null, List.of());
+        new Backup.Settings(List.of(), Map.of(), 0, List.of(), null, List.of(), List.of());
     try (ZipOutputStream archive = new ZipOutputStream(Files.newOutputStream(file))) {
       archive.putNextEntry(new ZipEntry(BackupEntries.MANIFEST));
       archive.putNextEntry(new ZipEntry(BackupEntries.STATE));
-      StateCodec.writeValue(new Backup("id", snapshots, List.of(), settings), archive);
+      StateCodec.writeValue(new Backup("id", snapshots, List.of(), settings, false), archive);
     }
   }
 

@@ -192,7 +192,7 @@ class RowCountChangeTest {
     try (TestApi restored = new TestApi(new TestCluster(restoreDirectory, 1, 1))) {
       api = restored;
       admin = api.getCluster().getAdminToken();
-      TestApi.requireBody(api.sendBytes("POST", "/restore", backup.toByteArray(), admin));
+      api.restoreAndConfirm(backup.toByteArray());
       createSnapshot("pruned-4", 100, admin);
       assertThat(describeCheck(runCheck("pruned-4", createSeriesContract("pruned"), admin)))
           .isEqualTo("failed pruned-150");
@@ -265,7 +265,7 @@ class RowCountChangeTest {
           List.of(job, "/snapshots/payroll-v1", "/snapshots/payroll-v2", "/users/ben")) {
         deleteObject(path);
       }
-      TestApi.requireBody(api.sendBytes("POST", "/restore", backup.toByteArray(), admin));
+      api.restoreAndConfirm(backup.toByteArray());
       assertThat(api.getText(job + "/report", reader)).contains("payroll-v1");
 
       changeReaders("payroll-v1", "remove", admin);

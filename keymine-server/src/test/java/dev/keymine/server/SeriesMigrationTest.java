@@ -113,8 +113,7 @@ class SeriesMigrationTest {
     }
     api = new TestApi(new TestCluster(directory, 1, 0));
     byte[] backup = Files.readAllBytes(fixture.directory().resolve("backup.zip"));
-    TestApi.requireBody(
-        api.sendBytes("POST", "/restore", backup, api.getCluster().getAdminToken()));
+    api.restoreAndConfirm(backup);
   }
 
   private List<String> describeSeries() throws Exception {

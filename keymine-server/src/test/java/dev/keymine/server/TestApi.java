@@ -105,4 +105,26 @@ final class TestApi implements AutoCloseable {
     server.close();
     cluster.close();
   }
+
+  /** Sends a request as the built-in admin, and returns the body of its successful response. */
+  String sendAsAdmin(String method, String path, String body) throws Exception {
+    return requireBody(sendJson(method, path, body, cluster.getAdminToken()));
+  }
+
+  /** Returns the user's token. */
+  String addUser(String body) throws Exception {
+    return MAPPER.readTree(sendAsAdmin("POST", "/users", body)).get("token").asText();
+  }
+
+  int getStatus(String path, String token) throws Exception {
+    return sendJson("GET", path, "", token).statusCode();
+  }
+
+  /** Restores {@code backup}, and confirms all access that it disables. */
+  void restoreAndConfirm(byte[] backup) throws Exception {
+    requireBody(sendBytes("POST", "/restore", backup, cluster.getAdminToken()));
+    for (JsonNode access : getJson("/unconfirmed").get("unconfirmed")) {
+      sendAsAdmin("POST", "/users/" + access.get("name").asText() + "/confirm", "{}");
+    }
+  }
 }

@@ -2,7 +2,6 @@ package dev.keymine.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -28,8 +27,8 @@ class UserIsolationTest {
   @BeforeAll
   static void startCluster() throws Exception {
     api = new TestApi(new TestCluster(directory, 1, 1));
-    nightly = addUser("{'name': 'nightly', 'paths': ['.']}");
-    ben = addUser("{'name': 'ben'}");
+    nightly = api.addUser("{'name': 'nightly', 'paths': ['.']}");
+    ben = api.addUser("{'name': 'ben'}");
   }
 
   @AfterAll
@@ -48,7 +47,8 @@ class UserIsolationTest {
         .doesNotContain("nightly");
     for (String token :
         List.of(
-            addUser("{'name': 'prometheus', 'monitor': true}"), api.getCluster().getAdminToken())) {
+            api.addUser("{'name': 'prometheus', 'monitor': true}"),
+            api.getCluster().getAdminToken())) {
       assertThat(api.getText("/../../metrics", token))
           .contains("{owner=\"ben\"}", "{owner=\"nightly\"}");
     }
@@ -123,7 +123,7 @@ class UserIsolationTest {
     HttpResponse<String> refusal = api.sendJson("POST", "/snapshots", body, nightly);
     assertThat(refusal.statusCode()).isEqualTo(400);
     assertThat(refusal.body()).contains("Reader 'fay' is not a user");
-    String fay = addUser("{'name': 'fay'}");
+    String fay = api.addUser("{'name': 'fay'}");
     assertThat(api.sendJson("GET", "/snapshots/wages", "", fay).statusCode()).isEqualTo(404);
 
     TestApi.requireBody(api.sendJson("POST", "/snapshots", body, nightly));
@@ -134,15 +134,14 @@ class UserIsolationTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "S6", message = "the status for the new user")
   void grantsNothingToANewUserWithTheNameOfARevokedReader() throws Exception {
     writeFile("reviews/0.csv", "grade\n1\n");
-    addUser("{'name': 'gil'}");
+    api.addUser("{'name': 'gil'}");
     String body = "{'name': 'reviews', 'path': 'reviews', 'expect_shards': 1, 'readers': ['gil']}";
     TestApi.requireBody(api.sendJson("POST", "/snapshots", body, nightly));
     TestApi.requireBody(api.sendJson("DELETE", "/users/gil", "", api.getCluster().getAdminToken()));
 
-    String token = addUser("{'name': 'gil'}");
+    String token = api.addUser("{'name': 'gil'}");
 
     assertThat(api.sendJson("GET", "/snapshots/reviews", "", token).statusCode())
         .as("the status for the new user")
@@ -204,7 +203,8 @@ class UserIsolationTest {
     // The granted path may itself be a link.
     Files.createSymbolicLink(root.resolve("granted-link"), Path.of("payroll"));
     TestApi.requireBody(
-        createSnapshot("granted-link", 1, addUser("{'name': 'cara', 'paths': ['granted-link']}")));
+        createSnapshot(
+            "granted-link", 1, api.addUser("{'name': 'cara', 'paths': ['granted-link']}")));
   }
 
   @Test
@@ -226,8 +226,8 @@ class UserIsolationTest {
   void repeatsTheAdditionOfAUserOnlyWithItsOwnToken() throws Exception {
     String token = "0123456789abcdef".repeat(4);
     String body = "{'name': '%s', 'token': '%s'}";
-    assertThat(addUser(body.formatted("dora", token))).isEqualTo(token);
-    assertThat(addUser(body.formatted("dora", token))).isEqualTo(token);
+    assertThat(api.addUser(body.formatted("dora", token))).isEqualTo(token);
+    assertThat(api.addUser(body.formatted("dora", token))).isEqualTo(token);
     String adminToken = api.getCluster().getAdminToken();
     for (String refused :
         List.of(
@@ -247,12 +247,6 @@ class UserIsolationTest {
     long shardCount = api.awaitCompletion(job).at("/stats/counters/reused_encoded_shards").asLong();
     TestApi.requireBody(api.sendJson("DELETE", "/snapshots/" + name, "", ben));
     return shardCount;
-  }
-
-  private static String addUser(String body) throws Exception {
-    String response =
-        TestApi.requireBody(api.sendJson("POST", "/users", body, api.getCluster().getAdminToken()));
-    return TestApi.MAPPER.readTree(response).get("token").asText();
   }
 
   private static void addReader(String snapshotName) throws Exception {

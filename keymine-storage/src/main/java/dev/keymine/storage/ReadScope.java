@@ -20,8 +20,8 @@ public record ReadScope(String userName, List<String> grants) {
     if (grants.stream().noneMatch(grant -> coversPath(grant, path))) {
       throw new KeymineException(
           ErrorCode.PERMISSION_DENIED,
-          "User '%s' may read only %s, not '%s'; an admin grants more with 'user add --paths'"
-              .formatted(userName, String.join(", ", grants), path));
+          "User '%s' may read only %s, not '%s'; an admin grants more with 'user set-permissions --paths'"
+              .formatted(userName, grants.isEmpty() ? "uploads" : String.join(", ", grants), path));
     }
   }
 

@@ -8,6 +8,9 @@ public final class BackupEntries {
   /** The users, snapshots and jobs, in the format of the coordinators' state. */
   public static final String STATE = "state";
 
+  /** Followed by the id of an upload, a slash and the name of its file. */
+  public static final String UPLOAD_PREFIX = "uploads/";
+
   /** Followed by the id of a result file. */
   public static final String RESULT_PREFIX = "results/";
 

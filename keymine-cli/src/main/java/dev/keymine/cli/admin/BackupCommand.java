@@ -29,7 +29,8 @@ import picocli.CommandLine.Parameters;
 /** The {@code backup} commands. */
 @Command(
     name = "backup",
-    description = "Save and restore the users, snapshots, finished jobs and results. For admins.",
+    description =
+        "Save and restore the users, snapshots, uploads, finished jobs and results. For admins.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {BackupCommand.Create.class, BackupCommand.Restore.class},
     footerHeading = "%nExample:%n",
@@ -38,7 +39,7 @@ public final class BackupCommand {
   @Command(
       name = "create",
       description =
-          "Write a consistent backup of a running cluster. It holds no shard or uploaded file.",
+          "Write a consistent backup of a running cluster. It holds the uploaded files, but no other shards.",
       footerHeading = "%nExample:%n",
       footer = "  keymine backup create keymine.zip")
   static final class Create extends ClientCommand {
@@ -48,6 +49,11 @@ public final class BackupCommand {
         paramLabel = "FILE",
         description = "Is replaced once the backup is whole, with mode 0600.")
     Path file = Path.of("");
+
+    @Option(
+        names = "--without-uploads",
+        description = "Omit the uploaded files, so that no worker is needed.")
+    boolean withoutUploads;
 
     @Override
     protected int execute(ApiClient client) throws IOException {
@@ -75,7 +81,9 @@ public final class BackupCommand {
           file,
           output -> {
             ManifestRecorder recorder = new ManifestRecorder(output);
-            client.downloadResponse(ApiRequest.create("GET", "backup"), recorder);
+            client.downloadResponse(
+                ApiRequest.create("GET", "backup").withParameter("without_uploads", withoutUploads),
+                recorder);
             receivedManifests.add(recorder.getManifest());
           },
           newFile -> manifests.add(verifyReplacement(newFile)));
@@ -158,7 +166,7 @@ public final class BackupCommand {
 
     @Option(
         names = "--dry-run",
-        description = "Verify the file and the cluster, and print what would be revived.")
+        description = "Verify the file and the cluster, and print what would be restored.")
     boolean dryRun;
 
     @Override
@@ -171,16 +179,22 @@ public final class BackupCommand {
         getEnvironment().printMessage("This backup was restored before; nothing changes");
         return ExitStatus.SUCCESS;
       }
-      if (!dryRun) {
-        client.send(ApiRequest.create("POST", "restore").withFile(file));
+      if (dryRun) {
+        getEnvironment()
+            .printMessage(
+                "A restore would add all of this, including what was deleted after "
+                    + manifest.getString("created_at"));
+        return ExitStatus.SUCCESS;
+      }
+      client.send(ApiRequest.create("POST", "restore").withFile(file));
+      if (!manifest.getBoolean("has_upload_files")) {
         // The manifests of release 0.3.0 do not tell uploads from other snapshots.
         printUploadFiles(client);
       }
       getEnvironment()
           .printMessage(
-              (dryRun ? "A restore would revive" : "The restore revived")
-                  + " all of this, including tokens and readers that were revoked, and results that were deleted, after "
-                  + manifest.getString("created_at"));
+              "Restored. Users' tokens and grants are disabled, since they may have been revoked after %s; see 'keymine user review', and enable them with 'keymine user confirm'"
+                  .formatted(manifest.getString("created_at")));
       return ExitStatus.SUCCESS;
     }
 
@@ -235,12 +249,14 @@ public final class BackupCommand {
                     .formatted(
                         job.getString("id"), job.getString("owner"), job.getString("snapshot")))
             .toList();
+    boolean hasUploadFiles = manifest.getBoolean("has_upload_files");
     List<String> uploads = manifest.getStrings("uploads");
     long omittedUploadCount = manifest.getLong("omitted_upload_count");
     return """
     Backup of %s, by version %s
     Users, with their tokens: %s
     Snapshots, with their readers: %s
+    Uploaded files: %s
     Finished jobs: %,d, with %,d bytes of results
     Not included: %d unfinished job(s)%s%s%s; jobs whose result was lost: %s\
     """
@@ -249,11 +265,17 @@ public final class BackupCommand {
             manifest.getString("version"),
             formatNames(users),
             formatNames(manifest.getStrings("snapshots")),
+            hasUploadFiles && !uploads.isEmpty()
+                ? "%s, with %,d bytes"
+                    .formatted(formatNames(uploads), manifest.getLong("upload_bytes"))
+                : "none",
             manifest.getLong("job_count"),
             manifest.getLong("result_bytes"),
             manifest.getLong("omitted_unfinished_job_count"),
             unfinishedJobs.isEmpty() ? "" : " (" + formatNames(unfinishedJobs) + ")",
-            uploads.isEmpty() ? "" : "; the files of the uploads " + formatNames(uploads),
+            hasUploadFiles || uploads.isEmpty()
+                ? ""
+                : "; the files of the uploads " + formatNames(uploads),
             omittedUploadCount == 0 ? "" : ", " + omittedUploadCount + " uploaded snapshot(s)",
             formatNames(manifest.getStrings("omitted_lost_jobs")));
   }

@@ -36,18 +36,26 @@ public final class ClusterJson {
   }
 
   public static JsonObject encodeUser(User user) {
-    return new JsonObject()
-        .set("name", user.name())
+    return setPermissions(new JsonObject().set("name", user.name()), user)
+        .set("state", user.unconfirmed() ? "unconfirmed" : "active")
+        .set("reused_name", user.reusedName());
+  }
+
+  public static JsonObject encodePermissions(User user) {
+    return setPermissions(new JsonObject(), user);
+  }
+
+  private static JsonObject setPermissions(JsonObject target, User user) {
+    return target
         .set("admin", user.admin())
         .set("high_priority", user.highPriority())
         .set("monitor", user.monitor())
         .set("paths", user.paths());
   }
 
-  public static User decodeUser(JsonObject user) {
-    user.allowOnly("name", "admin", "high_priority", "paths", "monitor", "token");
+  public static User decodeUser(String name, JsonObject user) {
     return new User(
-        user.getString("name"),
+        name,
         user.getBoolean("admin"),
         user.getBoolean("high_priority"),
         user.getStrings("paths"),

@@ -79,10 +79,11 @@ public final class PathGrants {
 
   /** Returns null for an admin, who may read every file. */
   public static @Nullable ReadScope findScope(User caller) {
+    Stream<String> ownDirectory =
+        caller.reusedName() ? Stream.empty() : Stream.of("users/" + caller.name());
     return caller.admin()
         ? null
         : new ReadScope(
-            caller.name(),
-            Stream.concat(Stream.of("users/" + caller.name()), caller.paths().stream()).toList());
+            caller.name(), Stream.concat(ownDirectory, caller.paths().stream()).toList());
   }
 }

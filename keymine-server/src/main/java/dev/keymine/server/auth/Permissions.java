@@ -4,16 +4,14 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * The authorization rules. The checks throw {@code PERMISSION_DENIED}, with a message that names
  * only what the caller has sent.
  */
 public final class Permissions {
-  private static final String EVERY_USER = "*";
+
   private static final int MAX_READER_COUNT = 1_000;
 
   private Permissions() {}
@@ -40,12 +38,13 @@ public final class Permissions {
 
   public static boolean allowsRead(User caller, SnapshotAccess access) {
     return isOwnerOrAdmin(caller, access.owner())
-        || access.readers().contains(caller.name())
-        || access.readers().contains(EVERY_USER);
+        || access.readers().contains(caller.id())
+        || access.readers().contains(UserIds.EVERY_USER);
   }
 
-  public static boolean allowsMetrics(User caller, String owner) {
-    return caller.monitor() || isOwnerOrAdmin(caller, owner);
+  /** {@code ownerName} is the label of a series, which no former user shares with a current one. */
+  public static boolean allowsMetrics(User caller, String ownerName) {
+    return caller.monitor() || caller.admin() || caller.name().equals(ownerName);
   }
 
   public static void checkReader(User caller, String subject, SnapshotAccess access) {
@@ -54,7 +53,7 @@ public final class Permissions {
         "User '%s' is not a reader of %s".formatted(caller.name(), subject));
   }
 
-  /** Throws unless {@code readers} are valid as {@link SnapshotAccess#readers}. */
+  /** Throws unless {@code readers} are well-formed names, and not too many. */
   public static void checkReaderNames(List<String> readers) {
     if (readers.size() > MAX_READER_COUNT) {
       throw new KeymineException(
@@ -62,25 +61,12 @@ public final class Permissions {
           "A snapshot has at most %d readers, not %d".formatted(MAX_READER_COUNT, readers.size()));
     }
     readers.stream()
-        .filter(reader -> !reader.equals(EVERY_USER))
+        .filter(reader -> !reader.equals(UserIds.EVERY_USER))
         .forEach(reader -> Identifiers.checkName("user", reader));
   }
 
-  /** A misspelled reader would give access to whoever later gets that name. */
-  public static void checkReadersExist(List<String> readers, List<User> users) {
-    List<String> unknownNames = new ArrayList<>(readers);
-    unknownNames.removeAll(List.of(EVERY_USER, User.ADMIN.name()));
-    unknownNames.removeAll(users.stream().map(User::name).collect(Collectors.toSet()));
-    if (!unknownNames.isEmpty()) {
-      throw new KeymineException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Reader '%s' is not a user; correct the name, or ask an admin to add the user"
-              .formatted(unknownNames.getFirst()));
-    }
-  }
-
-  public static boolean isOwnerOrAdmin(User caller, String owner) {
-    return caller.admin() || caller.name().equals(owner);
+  public static boolean isOwnerOrAdmin(User caller, String ownerId) {
+    return caller.admin() || caller.id().equals(ownerId);
   }
 
   private static void checkAllowed(boolean allowed, String message) {

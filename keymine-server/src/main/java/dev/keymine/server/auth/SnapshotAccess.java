@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * Who may profile a snapshot and read its metadata, rows and results, beside admins.
  *
- * @param readers user names; {@code *} is every user
+ * @param owner one of the {@link UserIds}
+ * @param readers user ids; {@code *} is every user
  */
 public record SnapshotAccess(String owner, List<String> readers) {
   public static SnapshotAccess of(SnapshotView view) {

@@ -5,13 +5,12 @@ import dev.keymine.client.json.ClusterJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 
-/** Manages workers, coordinators, users and backups, and serves the audit log. */
+/** Manages workers, coordinators and backups, and serves the audit log. */
 record AdministrationRoutes(ClusterService service) {
   List<Route> listRoutes() {
     return List.of(
@@ -29,13 +28,9 @@ record AdministrationRoutes(ClusterService service) {
             List.of(),
             this::forceRejoin),
         Route.create("GET", "/audit", this::listRowAccesses, "user", "snapshot", "since"),
-        Route.create("GET", "/backup", this::sendBackup),
+        Route.create("GET", "/backup", this::sendBackup, "without_uploads"),
         Route.create("GET", "/restore", this::checkRestore, "backup_id"),
-        Route.create("POST", "/restore", this::restoreBackup),
-        Route.create("GET", "/user", this::getCaller),
-        Route.create("GET", "/users", this::listUsers),
-        Route.create("POST", "/users", this::addUser),
-        Route.create("DELETE", "/users/{name}", this::revokeUser));
+        Route.create("POST", "/restore", this::restoreBackup));
   }
 
   private void listWorkers(Exchange exchange) throws IOException {
@@ -99,7 +94,9 @@ record AdministrationRoutes(ClusterService service) {
 
   private void sendBackup(Exchange exchange) throws IOException {
     exchange.sendStream(
-        "application/zip", service.prepareBackup(exchange.getCaller())::writeContent);
+        "application/zip",
+        service.prepareBackup(exchange.getCaller(), !exchange.query().getBoolean("without_uploads"))
+            ::writeContent);
   }
 
   private void checkRestore(Exchange exchange) throws IOException {
@@ -110,27 +107,6 @@ record AdministrationRoutes(ClusterService service) {
 
   private void restoreBackup(Exchange exchange) {
     service.restoreBackup(exchange.getCaller(), exchange.openBody());
-    exchange.sendNoContent();
-  }
-
-  private void getCaller(Exchange exchange) throws IOException {
-    exchange.sendJson(ClusterJson.encodeUser(exchange.getCaller()));
-  }
-
-  private void listUsers(Exchange exchange) throws IOException {
-    exchange.sendList("users", service.listUsers(exchange.getCaller()), ClusterJson::encodeUser);
-  }
-
-  private void addUser(Exchange exchange) throws IOException {
-    JsonObject body = exchange.readBody();
-    String token =
-        Objects.requireNonNullElseGet(body.findString("token"), Identifiers::generateToken);
-    service.addUser(exchange.getCaller(), ClusterJson.decodeUser(body), token);
-    exchange.sendJson(new JsonObject().set("token", token));
-  }
-
-  private void revokeUser(Exchange exchange) {
-    service.revokeUser(exchange.getCaller(), exchange.pathVariable());
     exchange.sendNoContent();
   }
 }

@@ -69,6 +69,7 @@ final class ApiHandler extends Handler.Abstract {
     routes.add(Route.create("POST", "/session", this::openSession));
     routes.add(Route.create("DELETE", "/session", this::closeSession));
     routes.addAll(new AdministrationRoutes(service).listRoutes());
+    routes.addAll(new UserRoutes(service).listRoutes());
   }
 
   List<Route> getRoutes() {

@@ -56,7 +56,7 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
         .setSnapshot(submission.snapshotName())
         .setSnapshotId(submission.snapshotId())
         .setReferencedSnapshots(submission.referencedSnapshots())
-        .setOwner(submission.owner())
+        .setOwner(state.describeUser(submission.owner()))
         .setOptions(visibility.redactOptions())
         .setState(shownState)
         .setReason(job.reason())

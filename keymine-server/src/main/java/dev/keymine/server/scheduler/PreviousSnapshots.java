@@ -41,10 +41,7 @@ final class PreviousSnapshots {
   }
 
   private static @Nullable User findOwner(ClusterState state, JobSubmission job) {
-    return Stream.concat(Stream.of(User.ADMIN), state.listUsers().stream())
-        .filter(user -> user.name().equals(job.owner()))
-        .findFirst()
-        .orElse(null);
+    return state.readUsers(users -> users.findById(job.owner()));
   }
 
   /**

@@ -71,7 +71,7 @@ record ReuseVisibility(ClusterState state, JobRecord job, User viewer) {
 
   private boolean ownsJob(String jobId) {
     JobRecord other = findJob(jobId);
-    return viewer.admin() || (other != null && other.submission().owner().equals(viewer.name()));
+    return viewer.admin() || (other != null && other.submission().owner().equals(viewer.id()));
   }
 
   private boolean mayReadJob(String jobId) {

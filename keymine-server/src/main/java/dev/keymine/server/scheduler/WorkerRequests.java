@@ -3,7 +3,6 @@ package dev.keymine.server.scheduler;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.PartialReason;
 import dev.keymine.api.RuleTask;
-import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Failure;
 import dev.keymine.common.KeymineException;
@@ -123,8 +122,8 @@ public final class WorkerRequests {
   private List<String> listUnknownIds(List<String> snapshotIds) {
     Set<String> unknownIds = new HashSet<>(snapshotIds);
     state.listSnapshots().forEach(view -> unknownIds.remove(view.snapshot().id()));
-    state.listSnapshots().stream()
-        .map(SnapshotView::upload)
+    state.listRetainedSnapshots().stream()
+        .map(retained -> retained.view().upload())
         .filter(Objects::nonNull)
         .forEach(upload -> unknownIds.remove(upload.id()));
     return List.copyOf(unknownIds);

@@ -1,6 +1,7 @@
 package dev.keymine.server.service;
 
 import dev.keymine.api.cluster.BackupEntries;
+import dev.keymine.api.snapshot.Upload;
 import dev.keymine.client.json.ClusterJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
@@ -9,6 +10,7 @@ import dev.keymine.common.Version;
 import dev.keymine.raft.model.ContentWriter;
 import dev.keymine.raft.model.FileContent;
 import dev.keymine.raft.model.FileReference;
+import dev.keymine.rpc.Transport;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.state.Backup;
 import dev.keymine.server.state.ClusterState;
@@ -20,6 +22,7 @@ import dev.keymine.server.state.SnapshotRecord;
 import dev.keymine.server.state.StateCodec;
 import dev.keymine.server.state.StoredResult;
 import dev.keymine.server.state.TermLog;
+import dev.keymine.storage.file.Checksum;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,38 +53,53 @@ final class BackupOperations {
    * each, so a restore that kept them all would need twice the heap of the state.
    */
   private record PendingRestore(
-      String id, Queue<SnapshotRecord> snapshots, Queue<JobRecord> jobs, Backup.Settings settings) {
+      String id,
+      Queue<SnapshotRecord> snapshots,
+      Queue<JobRecord> jobs,
+      Backup.Settings settings,
+      boolean hasUploadFiles) {
     PendingRestore(Backup backup) {
       this(
           backup.id(),
           new ArrayDeque<>(backup.snapshots()),
           new ArrayDeque<>(backup.jobs()),
-          backup.settings());
+          backup.settings(),
+          backup.hasUploadFiles());
     }
   }
 
   private final ClusterState state;
   private final TermLog log;
+  private final Transport transport;
+  private final SnapshotOperations snapshots;
 
   /** A repeated restore may overlap with the first, which continues after its client has gone. */
   private final ReentrantLock restoreLock = new ReentrantLock();
 
-  BackupOperations(ClusterState state, TermLog log) {
+  BackupOperations(
+      ClusterState state, TermLog log, Transport transport, SnapshotOperations snapshots) {
+    this.transport = transport;
+    this.snapshots = snapshots;
     this.state = state;
     this.log = log;
   }
 
-  /** Writes the current state with its result files. Writes nothing until those are verified. */
-  void writeBackup(OutputStream output) throws IOException {
-    String backupId = Identifiers.generateId();
+  /** Writes the current state with its files. Writes nothing until those are verified. */
+  void writeBackup(OutputStream output, boolean withUploads) throws IOException {
+    OpenBackup opened = state.openBackup(Identifiers.generateId());
     try {
-      prepareBackup(state.openBackup(backupId)).writeContent(output);
+      prepareBackup(opened, withUploads).writeContent(output);
     } finally {
-      state.closeBackup(backupId);
+      state.closeBackup(opened.backup().id());
+      snapshots.deleteUploadCopies(
+          opened.backup().snapshots().stream()
+              .map(stored -> stored.view().upload())
+              .filter(Objects::nonNull)
+              .toList());
     }
   }
 
-  private ContentWriter prepareBackup(OpenBackup opened) {
+  private ContentWriter prepareBackup(OpenBackup opened, boolean withUploads) {
     Backup all = opened.backup();
     Map<FileReference, FileContent> files = new LinkedHashMap<>();
     List<JobRecord> jobs = new ArrayList<>();
@@ -99,7 +117,17 @@ final class BackupOperations {
         lostJobIds.add(job.getId());
       }
     }
-    Backup backup = new Backup(all.id(), all.snapshots(), jobs, all.settings());
+    Map<Upload, ContentWriter> uploads =
+        withUploads
+            ? new UploadReader(state, log, transport).locateFiles(all.snapshots())
+            : Map.of();
+    Backup backup =
+        new Backup(
+            all.id(),
+            all.snapshots().stream().map(stored -> stored.withRestoredFile(null)).toList(),
+            jobs,
+            all.settings(),
+            withUploads);
     JsonObject manifest =
         new JsonObject()
             .set("id", backup.id())
@@ -122,7 +150,7 @@ final class BackupOperations {
                     .map(job ->
                         new JsonObject()
                             .set("id", job.getId())
-                            .set("owner", job.submission().owner())
+                            .set("owner", state.describeUser(job.submission().owner()))
                             .set("snapshot", job.submission().snapshotName()))
                     .toList())
             .set(
@@ -131,6 +159,8 @@ final class BackupOperations {
                     .filter(stored -> stored.view().upload() != null)
                     .map(stored -> stored.view().snapshot().name())
                     .toList())
+            .set("has_upload_files", withUploads)
+            .set("upload_bytes", uploads.keySet().stream().mapToLong(Upload::sizeBytes).sum())
             .set("unfinished_restore_id", opened.unfinishedRestoreId())
             .set("omitted_upload_count", 0)
             .set("omitted_lost_jobs", lostJobIds);
@@ -142,6 +172,10 @@ final class BackupOperations {
       archive.write(manifest.format().getBytes(StandardCharsets.UTF_8));
       archive.putNextEntry(new ZipEntry(BackupEntries.STATE));
       StateCodec.writeValue(backup, archive);
+      for (Map.Entry<Upload, ContentWriter> upload : uploads.entrySet()) {
+        archive.putNextEntry(new ZipEntry(getEntryName(upload.getKey())));
+        upload.getValue().writeContent(archive);
+      }
       for (Map.Entry<FileReference, FileContent> file : files.entrySet()) {
         archive.putNextEntry(new ZipEntry(BackupEntries.RESULT_PREFIX + file.getKey().id()));
         file.getValue().copyTo(archive);
@@ -179,17 +213,65 @@ final class BackupOperations {
       }
       if (!state.checkRestore(backup.id())) {
         while (!backup.snapshots().isEmpty()) {
-          log.submitCommand(new Command.AddSnapshot(backup.snapshots().remove()));
+          restoreSnapshot(backup.snapshots().remove(), backup.hasUploadFiles(), archive);
         }
         restoreJobs(backup.jobs(), archive);
         Backup.Settings settings =
             backup.settings().omitAuditEntries(Set.copyOf(state.listRowAccesses()));
-        log.submitCommand(new Command.FinishRestore(settings, /* distrustsSize= */ true));
+        log.submitCommand(
+            new Command.FinishRestore(
+                settings, /* distrustsSize= */ true, /* disablesAccess= */ true));
       }
     } finally {
       restoreLock.unlock();
       log.quota().discardMeasurement();
     }
+  }
+
+  /**
+   * Stores an uploaded file on the coordinators, since no worker need run yet. Its snapshot has no
+   * location until {@link UploadRepairer} has verified or made a copy, so its jobs are held until
+   * then.
+   */
+  private void restoreSnapshot(
+      SnapshotRecord stored, boolean hasUploadFiles, ZipInputStream archive) throws IOException {
+    Upload upload = stored.view().upload();
+    if (upload == null || !hasUploadFiles) {
+      log.submitCommand(new Command.RestoreSnapshot(stored));
+      return;
+    }
+    openEntry(archive, getEntryName(upload));
+    String name = stored.view().snapshot().name();
+    if (state.findCreatedSnapshot(name, stored.requestDigest()) == null) {
+      Checksum checksum = new Checksum();
+      log.commitFile(
+          output -> {
+            byte[] buffer = new byte[UploadOperations.CHUNK_BYTES];
+            for (int length = archive.read(buffer); length >= 0; length = archive.read(buffer)) {
+              checksum.addBytes(buffer, 0, length);
+              output.write(buffer, 0, length);
+            }
+          },
+          file -> {
+            if (!stored
+                .view()
+                .snapshot()
+                .shards()
+                .getFirst()
+                .checksum()
+                .startsWith(checksum.formatValue())) {
+              throw new KeymineException(
+                  ErrorCode.INVALID_INPUT,
+                  "The backup has a corrupt file of upload '" + name + "'");
+            }
+            return new Command.RestoreSnapshot(
+                stored.withUploadWorkers(List.of()).withRestoredFile(file));
+          });
+    }
+  }
+
+  private static String getEntryName(Upload upload) {
+    return BackupEntries.UPLOAD_PREFIX + upload.getPath().substring(Upload.PATH_PREFIX.length());
   }
 
   /** The archive has each result file once, in the order of the first job that refers to it. */

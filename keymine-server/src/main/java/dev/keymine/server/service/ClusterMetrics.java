@@ -85,7 +85,7 @@ public record ClusterMetrics(
               : term.jobViews().createView(job, User.ADMIN).state();
       timings.add(
           new JobTiming(
-              job.submission().owner(),
+              state.describeUser(job.submission().owner()),
               jobState,
               checks.hasSucceeded(job),
               job.submission().submitTimeMillis(),
@@ -129,10 +129,10 @@ public record ClusterMetrics(
               ? rule.series()
               : VersionedName.parseName(job.snapshotName()).tableName();
       tables.computeIfAbsent(
-          List.of(job.owner(), tableName),
+          List.of(state.describeUser(job.owner()), tableName),
           _ ->
               new CheckedTable(
-                  job.owner(),
+                  state.describeUser(job.owner()),
                   tableName,
                   check.finishTimeMillis(),
                   check.listVerdicts(),

@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  * a change may or may not have been made.
  */
 public interface ClusterService {
-  /** Returns the user who holds {@code token}, or throws {@code UNAUTHENTICATED}. */
+  /**
+   * Returns the user who holds {@code token}, or throws {@code UNAUTHENTICATED}. An unconfirmed
+   * user gets {@code PERMISSION_DENIED}.
+   */
   User authenticate(String token);
 
   /** Returns the Raft term in which this coordinator is the leader. */
@@ -42,14 +45,12 @@ public interface ClusterService {
   /** Like {@link #authenticate}, on this coordinator's own replica, which may be out of date. */
   User authenticateLocally(String token);
 
-  /** Adds {@code user}, unless it exists with this token. Only a hash is stored. Admins only. */
-  void addUser(User caller, User user, String token);
+  /** Returns the operations on users, for one request. Admins only. */
+  UserOperations manageUsers(User caller);
 
-  /** Invalidates the token of {@code userName}, whose jobs and snapshots stay. Admins only. */
-  void revokeUser(User caller, String userName);
-
-  /** Admins only. */
-  List<User> listUsers(User caller);
+  default List<User> listUsers(User caller) {
+    return manageUsers(caller).listUsers();
+  }
 
   /**
    * Scans the shards and stores the manifest, which can take minutes. A repeated {@code requestId}
@@ -183,8 +184,17 @@ public interface ClusterService {
   /** Returns the audit log, oldest first. Admins only. */
   List<RowAccess> listRowAccesses(User caller);
 
-  /** Returns the writer of a backup of the current state. Admins only. */
-  ContentWriter prepareBackup(User caller);
+  /**
+   * Returns the writer of a backup of the current state. Admins only.
+   *
+   * @param withUploads whether it has the uploaded files; the writer throws {@code CONFLICT} if one
+   *     is unavailable
+   */
+  ContentWriter prepareBackup(User caller, boolean withUploads);
+
+  default ContentWriter prepareBackup(User caller) {
+    return prepareBackup(caller, /* withUploads= */ true);
+  }
 
   /**
    * Returns whether {@code backupId} is already restored, or throws {@code CONFLICT} if the cluster

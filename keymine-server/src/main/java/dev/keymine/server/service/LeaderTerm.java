@@ -48,7 +48,7 @@ record LeaderTerm(
         snapshots,
         UploadOperations.start(
             state, log, transport, directory, snapshots, workerRequests.getDriverUploads()),
-        new BackupOperations(state, log),
+        new BackupOperations(state, log, transport, snapshots),
         new SeriesOperations(state, log),
         new CoordinatorProbe(transport),
         new JobViews(state, directory, scheduler));

@@ -23,9 +23,9 @@ import dev.keymine.raft.model.ContentWriter;
 import dev.keymine.raft.model.FileContent;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.auth.Identifiers;
-import dev.keymine.server.auth.PathGrants;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.auth.SnapshotAccess;
+import dev.keymine.server.auth.UserIds;
 import dev.keymine.server.config.CoordinatorConfig;
 import dev.keymine.server.scheduler.JobViews;
 import dev.keymine.server.state.ClusterState;
@@ -35,7 +35,6 @@ import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.StoredResult;
 import dev.keymine.server.state.TermLog;
-import dev.keymine.server.state.UserRecord;
 import java.io.InputStream;
 import java.lang.System.Logger.Level;
 import java.nio.charset.StandardCharsets;
@@ -96,46 +95,26 @@ public final class ReplicatedClusterService implements ClusterService {
 
   @Override
   public User authenticateLocally(String token) {
-    User user = isAdminToken(token) ? User.ADMIN : state.findUser(Identifiers.hashToken(token));
+    User user =
+        isAdminToken(token)
+            ? User.ADMIN
+            : state.readUsers(users -> users.findByTokenHash(Identifiers.hashToken(token)));
     if (user == null) {
       throw new KeymineException(ErrorCode.UNAUTHENTICATED, "The token is unknown or revoked");
+    }
+    if (user.unconfirmed()) {
+      throw new KeymineException(
+          ErrorCode.PERMISSION_DENIED,
+          "The token is disabled, because the cluster was restored from a backup; an admin enables it with 'keymine user confirm %s'"
+              .formatted(user.name()));
     }
     return user;
   }
 
   @Override
-  public void addUser(User caller, User user, String token) {
-    Identifiers.checkName("user", user.name());
-    PathGrants.checkGrants(user.paths());
-    Identifiers.checkToken(token);
+  public UserOperations manageUsers(User caller) {
     Permissions.checkAdmin(caller);
-    if (isAdminToken(token)) {
-      throw new KeymineException(ErrorCode.CONFLICT, "Another user has this token");
-    }
-    getTerm()
-        .log()
-        .submitCommand(new Command.AddUser(new UserRecord(user, Identifiers.hashToken(token))));
-    LOGGER.log(Level.INFO, "%s added by %s".formatted(user, caller.name()));
-  }
-
-  @Override
-  public void revokeUser(User caller, String userName) {
-    if (userName.equals(User.ADMIN.name())) {
-      throw new KeymineException(
-          ErrorCode.INVALID_ARGUMENT,
-          "To revoke the token of 'admin', replace it in the credentials of every coordinator");
-    }
-    submitAsAdmin(caller, new Command.RevokeUser(userName));
-    LOGGER.log(Level.INFO, "user=%s revoked by %s".formatted(userName, caller.name()));
-  }
-
-  @Override
-  public List<User> listUsers(User caller) {
-    Permissions.checkAdmin(caller);
-    awaitCurrentState();
-    return Stream.concat(Stream.of(User.ADMIN), state.listUsers().stream())
-        .sorted(Comparator.comparing(User::name))
-        .toList();
+    return new UserOperations(state, awaitCurrentState().log(), caller, this::isAdminToken);
   }
 
   @Override
@@ -144,13 +123,14 @@ public final class ReplicatedClusterService implements ClusterService {
       SnapshotDefinition definition,
       List<String> readers,
       @Nullable String requestId) {
-    return awaitCurrentState().snapshots().createSnapshot(caller, definition, readers, requestId);
+    return describeSnapshot(
+        awaitCurrentState().snapshots().createSnapshot(caller, definition, readers, requestId));
   }
 
   @Override
   public SnapshotView getSnapshot(User caller, String name) {
     awaitCurrentState();
-    return getReadableSnapshot(caller, name, null);
+    return describeSnapshot(getReadableSnapshot(caller, name, null));
   }
 
   @Override
@@ -158,6 +138,7 @@ public final class ReplicatedClusterService implements ClusterService {
     awaitCurrentState();
     return state.listSnapshots().stream()
         .filter(view -> Permissions.allowsRead(caller, SnapshotAccess.of(view)))
+        .map(this::describeSnapshot)
         .toList();
   }
 
@@ -172,16 +153,23 @@ public final class ReplicatedClusterService implements ClusterService {
     Permissions.checkReaderNames(added);
     Permissions.checkReaderNames(removed);
     TermLog log = awaitCurrentState().log();
-    Permissions.checkReadersExist(added, state.listUsers());
+
     SnapshotView view = state.getSnapshot(name);
     Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
-    Command command = new Command.ChangeReaders(caller, name, added, removed);
-    var _ = log.quota().admitReaders(view, added, () -> log.submitCommand(command));
+    List<String> addedIds = state.readUsers(users -> users.resolveReaders(added));
+    // Also drops the revoked readers, which count against the limit.
+    List<String> removedIds =
+        state.readUsers(users ->
+            Stream.concat(view.readers().stream(), addedIds.stream())
+                .filter(id -> removed.contains(UserIds.getName(id)) || users.isRevokedReader(id))
+                .toList());
+    Command command = new Command.ChangeReaders(caller, name, addedIds, removedIds);
+    var _ = log.quota().admitReaders(view, addedIds, () -> log.submitCommand(command));
     LOGGER.log(
         Level.INFO,
         "snapshot=%s: %s added readers %s and removed %s"
             .formatted(name, caller.name(), added, removed));
-    return getReadableSnapshot(caller, name, null);
+    return describeSnapshot(getReadableSnapshot(caller, name, null));
   }
 
   @Override
@@ -215,9 +203,10 @@ public final class ReplicatedClusterService implements ClusterService {
   @Override
   public SnapshotView uploadFile(
       User caller, UploadRequest request, InputStream content, BooleanSupplier isAbandoned) {
-    return awaitCurrentState()
-        .uploads()
-        .uploadFile(caller, request, config.uploadQuotaBytes(), content, isAbandoned);
+    return describeSnapshot(
+        awaitCurrentState()
+            .uploads()
+            .uploadFile(caller, request, config.uploadQuotaBytes(), content, isAbandoned));
   }
 
   @Override
@@ -233,7 +222,7 @@ public final class ReplicatedClusterService implements ClusterService {
     LeaderTerm term = awaitCurrentState();
     // Before the snapshot is looked up: it may have been deleted since the first request.
     JobRecord repeated =
-        state.findRepeatedJob(caller.name(), requestId, snapshotName, snapshotId, options);
+        state.findRepeatedJob(caller.id(), requestId, snapshotName, snapshotId, options);
     if (repeated != null) {
       return term.jobViews().createView(repeated, caller);
     }
@@ -252,7 +241,7 @@ public final class ReplicatedClusterService implements ClusterService {
     JobSubmission submission =
         JobSubmission.create(
                 Identifiers.generateId(),
-                caller.name(),
+                caller.id(),
                 requestId,
                 snapshots.own(),
                 options,
@@ -296,7 +285,8 @@ public final class ReplicatedClusterService implements ClusterService {
     return state.readJobs(JobTable::listJobs).reversed().stream()
         .filter(job -> {
           JobSubmission submission = job.submission();
-          return filter.accepts(submission.snapshotName(), submission.owner(), getCursor(job))
+          return filter.accepts(
+                  submission.snapshotName(), state.describeUser(submission.owner()), getCursor(job))
               && filter.mayAcceptStoredState(job.state())
               && isVisible(caller, submission);
         })
@@ -424,15 +414,24 @@ public final class ReplicatedClusterService implements ClusterService {
   public List<RowAccess> listRowAccesses(User caller) {
     Permissions.checkAdmin(caller);
     awaitCurrentState();
-    return state.listRowAccesses();
+    return state.listRowAccesses().stream()
+        .map(access ->
+            new RowAccess(
+                access.timeMillis(),
+                state.describeUser(access.userName()),
+                access.snapshotName(),
+                access.snapshotId(),
+                access.operation()))
+        .toList();
   }
 
   @Override
-  public ContentWriter prepareBackup(User caller) {
+  public ContentWriter prepareBackup(User caller, boolean withUploads) {
     Permissions.checkAdmin(caller);
     // The results of checks and violations hold row values.
     recordRowAccess(caller, "*", "*", "backup");
-    return awaitCurrentState().backups()::writeBackup;
+    BackupOperations backups = awaitCurrentState().backups();
+    return output -> backups.writeBackup(output, withUploads);
   }
 
   @Override
@@ -509,8 +508,7 @@ public final class ReplicatedClusterService implements ClusterService {
   private void recordRowAccess(
       User caller, String snapshotName, String snapshotId, String operation) {
     RowAccess access =
-        new RowAccess(
-            System.currentTimeMillis(), caller.name(), snapshotName, snapshotId, operation);
+        new RowAccess(System.currentTimeMillis(), caller.id(), snapshotName, snapshotId, operation);
     getTerm().log().submitCommand(new Command.RecordRowAccess(access));
     LOGGER.log(Level.INFO, access.toString());
   }
@@ -531,6 +529,10 @@ public final class ReplicatedClusterService implements ClusterService {
     return view;
   }
 
+  private SnapshotView describeSnapshot(SnapshotView view) {
+    return state.readUsers(users -> users.describeSnapshot(view));
+  }
+
   private JobRecord getVisibleJob(User caller, String jobId) {
     JobRecord job = state.readJobs(jobs -> jobs.getJob(jobId));
     if (!isVisible(caller, job.submission())) {
@@ -540,7 +542,7 @@ public final class ReplicatedClusterService implements ClusterService {
   }
 
   private boolean isVisible(User caller, JobSubmission job) {
-    return job.owner().equals(caller.name()) || state.allowsRead(caller, job);
+    return job.owner().equals(caller.id()) || state.allowsRead(caller, job);
   }
 
   private void checkReader(User caller, JobSubmission job) {

@@ -69,12 +69,11 @@ public final class SeriesOperations {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT, "A baseline is either a snapshot or a row count");
     }
-    User ownerUser =
-        Stream.concat(Stream.of(User.ADMIN), state.listUsers().stream())
-            .filter(user -> user.name().equals(owner))
-            .findFirst()
-            .orElseThrow(() ->
-                new KeymineException(ErrorCode.NOT_FOUND, "User '" + owner + "' does not exist"));
+    User ownerUser = state.readUsers(users -> users.findById(owner));
+    if (ownerUser == null) {
+      throw new KeymineException(
+          ErrorCode.NOT_FOUND, "User '" + state.describeUser(owner) + "' does not exist");
+    }
     Load baseline =
         snapshotName == null
             ? new Load(null, Objects.requireNonNull(rowCount), 0)
@@ -139,11 +138,25 @@ public final class SeriesOperations {
   /** Returns the owner of the series that {@code caller} may change. */
   private String checkChange(User caller, @Nullable String ownerName, String name) {
     Identifiers.checkName("series", name);
-    String owner = Objects.requireNonNullElse(ownerName, caller.name());
-    Identifiers.checkName("user", owner);
+    String owner = ownerName == null ? caller.id() : resolveOwner(ownerName, name);
     Permissions.checkOwner(caller, owner, "Series '" + name + "'");
     state.checkRestoreFinished("no series can be changed");
     return owner;
+  }
+
+  /** Also finds a revoked owner of series {@code name}, by the name that the list shows. */
+  private String resolveOwner(String ownerName, String name) {
+    User user = state.readUsers(users -> users.findByName(ownerName));
+    if (user != null) {
+      return user.id();
+    }
+    for (SeriesRecord series : state.readSeries(SeriesTable::listSeries)) {
+      if (series.name().equals(name) && state.describeUser(series.owner()).equals(ownerName)) {
+        return series.owner();
+      }
+    }
+    Identifiers.checkName("user", ownerName);
+    return ownerName;
   }
 
   private Load getReadableLoad(
@@ -156,7 +169,7 @@ public final class SeriesOperations {
   private SeriesView createView(User viewer, SeriesRecord series) {
     return new SeriesView(
         series.name(),
-        series.owner(),
+        state.describeUser(series.owner()),
         series.baseline() == null ? null : createView(viewer, series.owner(), series.baseline()),
         series.candidates().stream()
             .map(load -> createView(viewer, series.owner(), load))

@@ -31,12 +31,13 @@ import dev.keymine.server.state.SnapshotRecord;
 import dev.keymine.server.state.StateCodec;
 import dev.keymine.server.state.TermLog;
 import dev.keymine.server.state.WorkerRecord;
-import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -88,7 +89,7 @@ final class SnapshotOperations {
     PathGrants.checkAccess(caller, definition);
     List<Object> request =
         List.of(
-            caller.name(),
+            caller.id(),
             requestId == null ? Identifiers.generateToken() : requestId,
             definition,
             readers);
@@ -122,9 +123,7 @@ final class SnapshotOperations {
             new Command.DeleteSnapshot(
                 caller, name, view.snapshot().id(), /* keepsRowCount= */ null, onlyIfUnused));
     if (view.upload() != null) {
-      for (ShardLocation location : view.snapshot().shards().getFirst().locations()) {
-        deleteUpload(location.workerId(), view.upload());
-      }
+      deleteUploadCopies(List.of(view.upload()));
     }
     for (WorkerRecord worker : state.listWorkers()) {
       var _ = transport.send(worker.registration().getWorkerId(), new DropSnapshot(snapshotId));
@@ -136,7 +135,7 @@ final class SnapshotOperations {
       User caller, SnapshotView view, List<String> lhs, @Nullable String rhs, boolean distinct) {
     JobTag tag =
         new JobTag(
-            "explain-" + Identifiers.generateId(), 1, caller.name(), JobOptions.Priority.NORMAL);
+            "explain-" + Identifiers.generateId(), 1, caller.id(), JobOptions.Priority.NORMAL);
     ExplainItem request = new ExplainItem(tag, view.snapshot(), lhs, rhs, distinct);
     return explainLimit.runLimited(caller, () -> transport.call(selectWorker(view), request));
   }
@@ -233,7 +232,7 @@ final class SnapshotOperations {
         new JobTag(
             "snapshot-" + Identifiers.generateId(),
             1,
-            caller.name(),
+            caller.id(),
             Permissions.allowsHighPriority(caller)
                 ? JobOptions.Priority.HIGH
                 : JobOptions.Priority.NORMAL);
@@ -252,6 +251,20 @@ final class SnapshotOperations {
             definition);
   }
 
+  /**
+   * Deletes the files of those {@code uploads} that no snapshot or open backup retains. It asks
+   * every worker, since a damaged or unfinished copy is in no manifest.
+   */
+  void deleteUploadCopies(List<Upload> uploads) {
+    Set<Upload> unusedUploads = new HashSet<>(uploads);
+    state
+        .listRetainedSnapshots()
+        .forEach(retained -> unusedUploads.remove(retained.view().upload()));
+    for (WorkerRegistration worker : listRegistrations()) {
+      unusedUploads.forEach(upload -> deleteUpload(worker.getWorkerId(), upload));
+    }
+  }
+
   /** Does not wait. A worker that misses the request deletes the file when it reconciles. */
   void deleteUpload(String workerId, Upload upload) {
     var _ = transport.send(workerId, new DeleteUpload(upload.id()));
@@ -260,10 +273,10 @@ final class SnapshotOperations {
   private SnapshotView buildSnapshot(
       User caller, SnapshotDefinition definition, List<String> readers, String requestDigest) {
     // Not for a repeated request, whose readers may have been revoked since.
-    Permissions.checkReadersExist(readers, state.listUsers());
+    List<String> readerIds = state.readUsers(users -> users.resolveReaders(readers));
     Snapshot snapshot = scanShards(caller, definition);
     SnapshotView view =
-        new SnapshotView(snapshot, caller.name(), readers, System.currentTimeMillis());
+        new SnapshotView(snapshot, caller.id(), readerIds, System.currentTimeMillis());
     log.addSnapshot(new SnapshotRecord(view, requestDigest));
     LOGGER.log(
         Level.INFO,

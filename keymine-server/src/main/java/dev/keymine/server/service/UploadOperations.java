@@ -110,16 +110,20 @@ final class UploadOperations {
 
   /** Throws if {@link #uploadFile} would refuse a new {@code request} before it reads the file. */
   void checkUpload(User caller, UploadRequest request, long quotaBytes) {
-    checkRequest(caller, request, quotaBytes);
+    var _ = checkRequest(caller, request, quotaBytes);
     var _ = placement.selectNewWorkers(request.sizeBytes());
   }
 
-  /** Throws if {@code request} is invalid, its name is in use, or it exceeds {@code quotaBytes}. */
-  private synchronized void checkRequest(User caller, UploadRequest request, long quotaBytes) {
+  /**
+   * Returns the ids of the readers. Throws if {@code request} is invalid, its name is in use, or it
+   * exceeds {@code quotaBytes}.
+   */
+  private synchronized List<String> checkRequest(
+      User caller, UploadRequest request, long quotaBytes) {
     Identifiers.checkName("snapshot", request.snapshotName());
     Identifiers.checkRequestId(request.requestId());
     Permissions.checkReaderNames(request.readers());
-    Permissions.checkReadersExist(request.readers(), state.listUsers());
+
     if (request.fileName().isEmpty() || request.fileName().length() > MAX_FILE_NAME_LENGTH) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
@@ -133,7 +137,7 @@ final class UploadOperations {
         uploads.put(view.upload().id(), new Reservation(view.owner(), view.upload().sizeBytes()));
       }
     }
-    uploads.values().removeIf(upload -> !upload.owner().equals(caller.name()));
+    uploads.values().removeIf(upload -> !upload.owner().equals(caller.id()));
     long usedBytes = uploads.values().stream().mapToLong(Reservation::sizeBytes).sum();
     if (request.sizeBytes() > quotaBytes - usedBytes
         || uploads.size() >= MAX_UPLOAD_COUNT_PER_USER) {
@@ -148,6 +152,7 @@ final class UploadOperations {
                   uploads.size(),
                   MAX_UPLOAD_COUNT_PER_USER));
     }
+    return state.readUsers(users -> users.resolveReaders(request.readers()));
   }
 
   SnapshotView uploadFile(
@@ -167,10 +172,11 @@ final class UploadOperations {
       return repeatUpload(caller, request, upload, content, existing);
     }
     List<String> selectedIds;
+    List<String> readerIds;
     synchronized (this) {
-      checkRequest(caller, request, quotaBytes);
+      readerIds = checkRequest(caller, request, quotaBytes);
       selectedIds = placement.selectNewWorkers(request.sizeBytes());
-      pendingUploads.put(upload.id(), new Reservation(caller.name(), request.sizeBytes()));
+      pendingUploads.put(upload.id(), new Reservation(caller.id(), request.sizeBytes()));
     }
     List<String> workerIds = new ArrayList<>(selectedIds);
     SnapshotRecord snapshot;
@@ -179,7 +185,8 @@ final class UploadOperations {
       int requiredCount = Math.min(placement.getRequiredCopyCount(), selectedIds.size());
       String digest = copyContent(caller, request, upload, content, workerIds, requiredCount);
       excludeUnreadableCopies(upload, workerIds, requiredCount);
-      snapshot = new SnapshotRecord(scanUpload(caller, request, upload, workerIds), digest);
+      snapshot =
+          new SnapshotRecord(scanUpload(caller, request, upload, workerIds, readerIds), digest);
       checkCopyCount(snapshot.view().snapshot().shards().getFirst().locations().size());
       if (isAbandoned.getAsBoolean()) {
         throw new KeymineException(
@@ -219,7 +226,7 @@ final class UploadOperations {
     return state.listSnapshots().stream()
         .filter(view ->
             view.snapshot().name().equals(snapshotName)
-                && view.owner().equals(caller.name())
+                && view.owner().equals(caller.id())
                 && view.upload() != null)
         .findAny()
         .orElse(null);
@@ -243,7 +250,7 @@ final class UploadOperations {
             ? placement.selectWorkers(liveIds, upload.sizeBytes())
             : List.of();
     // The file already counts against the quota.
-    pendingUploads.put(staged.id(), new Reservation(caller.name(), 0));
+    pendingUploads.put(staged.id(), new Reservation(caller.id(), 0));
     try {
       log.submitCommand(new Command.BeginUpload(staged.id()));
       List<String> writtenIds = new ArrayList<>(selectedIds);
@@ -346,7 +353,7 @@ final class UploadOperations {
       int requiredCount) {
     MessageDigest digest = Identifiers.createDigest();
     String requestId = Objects.requireNonNullElse(request.requestId(), upload.id());
-    digest.update(StateCodec.encodeValue(List.of(caller.name(), requestId, request)));
+    digest.update(StateCodec.encodeValue(List.of(caller.id(), requestId, request)));
     Transport fileTransport = UploadTransport.createForFile(transport, upload);
     Map<String, CompletableFuture<Acknowledgement>> writes = new HashMap<>();
     long offset = 0;
@@ -424,7 +431,11 @@ final class UploadOperations {
   }
 
   private SnapshotView scanUpload(
-      User caller, UploadRequest request, Upload upload, List<String> workerIds) {
+      User caller,
+      UploadRequest request,
+      Upload upload,
+      List<String> workerIds,
+      List<String> readerIds) {
     List<ShardLocation> locations =
         workerIds.stream().map(workerId -> new ShardLocation(workerId, upload.getPath())).toList();
     Snapshot snapshot;
@@ -449,8 +460,7 @@ final class UploadOperations {
               .replaceAll(location, Matcher.quoteReplacement(upload.fileName())),
           failure);
     }
-    return new SnapshotView(
-        snapshot, caller.name(), request.readers(), System.currentTimeMillis(), upload);
+    return new SnapshotView(snapshot, caller.id(), readerIds, System.currentTimeMillis(), upload);
   }
 
   /** A disk may fail during the scan, and a new leader deletes the uploads that this one began. */

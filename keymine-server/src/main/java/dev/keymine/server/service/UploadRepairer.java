@@ -7,6 +7,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.snapshot.ComputeChecksum;
+import dev.keymine.raft.model.FileReference;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.membership.WorkerDirectory;
@@ -19,11 +20,15 @@ import dev.keymine.server.protocol.WriteUploadChunk;
 import dev.keymine.server.scheduler.DriverUploads;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
+import dev.keymine.server.state.SnapshotRecord;
 import dev.keymine.server.state.TermLog;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.System.Logger.Level;
+import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the copies of uploads that are missing, corrupt or on a dead worker. Only {@link
@@ -155,13 +161,13 @@ final class UploadRepairer {
     notifyAll();
   }
 
-  private void repairUnlessChanged(Snapshot snapshot, Upload upload) {
+  private void repairUnlessChanged(SnapshotRecord stored, Upload upload) {
     if (!tryLockUpload(upload.id())) {
       return;
     }
     try {
       if (!changedIds.contains(upload.id())) {
-        repairUpload(snapshot, upload);
+        repairUpload(stored.view().snapshot(), upload, stored.restoredFile());
       }
     } finally {
       unlockUpload(upload.id());
@@ -173,10 +179,11 @@ final class UploadRepairer {
     listings.clear();
     timedOutIds.clear();
     verifications.values().removeIf(each -> System.nanoTime() - each.expireNanos() > 0);
-    for (SnapshotView view : state.listSnapshots()) {
+    for (SnapshotRecord stored : state.listSnapshotRecords()) {
+      SnapshotView view = stored.view();
       try {
         if (view.upload() != null && !Thread.currentThread().isInterrupted()) {
-          repairUnlessChanged(view.snapshot(), view.upload());
+          repairUnlessChanged(stored, view.upload());
         }
       } catch (KeymineException e) {
         LOGGER.log(
@@ -187,7 +194,8 @@ final class UploadRepairer {
     }
   }
 
-  private void repairUpload(Snapshot snapshot, Upload upload) {
+  private void repairUpload(
+      Snapshot snapshot, Upload upload, @Nullable FileReference restoredFile) {
     Shard shard = snapshot.shards().getFirst();
     List<String> listedIds = shard.locations().stream().map(ShardLocation::workerId).toList();
     // In the order of the manifest, so that the original copies outlast their substitutes.
@@ -203,6 +211,13 @@ final class UploadRepairer {
       for (String workerId : liveIds) {
         copies.computeIfAbsent(workerId, _ -> checkCopy(workerId, upload, shard));
       }
+    }
+    if (restoredFile != null && !copies.containsValue(CopyStatus.INTACT)) {
+      findMissingCopy(copies, upload, failedIds)
+          .ifPresent(targetId -> {
+            writeRestoredFile(restoredFile, targetId, upload, shard);
+            copies.put(targetId, CopyStatus.INTACT);
+          });
     }
     List<String> sourceIds = listWorkers(copies, CopyStatus.INTACT);
     if (sourceIds.isEmpty()) {
@@ -235,8 +250,29 @@ final class UploadRepairer {
     }
     copies.keySet().removeAll(surplusIds);
     var _ = updateManifest(snapshot, listedIds, copies);
+    if (restoredFile != null
+        && listWorkers(copies, CopyStatus.INTACT).size() >= placement.getRequiredCopyCount()) {
+      log.submitCommand(new Command.ReleaseRestoredFile(snapshot.name(), snapshot.id()));
+    }
     for (String workerId : surplusIds) {
       callWorker(workerId, upload, new DeleteUpload(upload.id()));
+    }
+  }
+
+  /**
+   * Makes the first copy of a restored upload. After a failure, the next round picks a worker
+   * again.
+   */
+  private void writeRestoredFile(FileReference file, String targetId, Upload upload, Shard shard) {
+    try (InputStream content =
+        Channels.newInputStream(log.store().getFiles().getVerifiedContent(file).openChannel())) {
+      for (long offset = 0; offset < upload.sizeBytes(); offset += UploadOperations.CHUNK_BYTES) {
+        byte[] data = content.readNBytes(UploadOperations.CHUNK_BYTES);
+        callWorker(targetId, upload, new WriteUploadChunk(upload, offset, data, shard.checksum()));
+      }
+      discardVerifications(targetId, upload);
+    } catch (IOException e) {
+      throw KeymineException.from(e);
     }
   }
 

@@ -11,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  * The part of the replicated state that a backup holds. Its field names are the backup's format.
  *
  * @param jobs final jobs only
+ * @param hasUploadFiles whether the archive has the file of each upload
  */
 public record Backup(
-    String id, List<SnapshotRecord> snapshots, List<JobRecord> jobs, Settings settings) {
+    String id,
+    List<SnapshotRecord> snapshots,
+    List<JobRecord> jobs,
+    Settings settings,
+    boolean hasUploadFiles) {
   /** What a restore applies last, so that no user has access to an incomplete state. */
   public record Settings(
       List<UserRecord> users,
@@ -21,7 +26,8 @@ public record Backup(
       int declaredWorkerCount,
       List<RowAccess> auditLog,
       @Nullable LegacySeriesHistory seriesHistory,
-      @Nullable List<SeriesRecord> series) {
+      @Nullable List<SeriesRecord> series,
+      @Nullable List<String> revokedUserNames) {
     /**
      * Omits {@code storedEntries}, which a cluster keeps when its snapshots and jobs are deleted.
      */
@@ -32,23 +38,8 @@ public record Backup(
           declaredWorkerCount,
           auditLog.stream().filter(entry -> !storedEntries.contains(entry)).toList(),
           seriesHistory,
-          series);
-    }
-  }
-
-  /**
-   * The restore that a cluster has begun or finished.
-   *
-   * @param exclusive whether the cluster refuses backups and changes until it has finished. Null if
-   *     release 0.3.0 began it, which refused nothing, so that the cluster may have been used since
-   */
-  record Restore(String backupId, boolean finished, @Nullable Boolean exclusive) {
-    /**
-     * Returns whether a {@code BeginRestore} starts a new restore. One of release 0.3.0, whose
-     * {@code nextExclusive} is null, never restarts a finished one.
-     */
-    boolean isReplacedBy(String nextBackupId, @Nullable Boolean nextExclusive, boolean stateEmpty) {
-      return !backupId.equals(nextBackupId) || (nextExclusive != null && finished && stateEmpty);
+          series,
+          revokedUserNames);
     }
   }
 }

@@ -13,30 +13,26 @@ import dev.keymine.raft.model.FileReference;
 import dev.keymine.raft.model.ReplicatedState;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.auth.SnapshotAccess;
+import dev.keymine.server.auth.UserIds;
 import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state machine: a deterministic function of the sequence of {@link Command}s. */
 public final class ClusterState implements ReplicatedState {
-  private static final int MAX_AUDIT_ENTRY_COUNT = 100_000;
-  private static final int MAX_KNOWN_UPLOAD_COUNT = 100_000;
 
   /** The jobs that are not final, in submit order, after {@code version} commands. */
   public record ActiveJobs(long version, List<JobRecord> jobs) {}
@@ -54,21 +50,15 @@ public final class ClusterState implements ReplicatedState {
   private final UserTable users = new UserTable();
 
   @GuardedBy("this")
-  private final Map<String, SnapshotRecord> snapshots = new TreeMap<>();
-
-  /** By snapshot id. Each deletion of a snapshot removes the entries that nothing refers to. */
-  private final Map<String, SnapshotAccess> deletedSnapshots = new TreeMap<>();
-
-  /** The latest uploads that this state has begun or restored, deleted or not, oldest first. */
-  private final SequencedSet<String> knownUploadIds = new LinkedHashSet<>();
+  private final SnapshotTable snapshots = new SnapshotTable();
 
   private JobTable jobs = new JobTable();
   private SeriesTable series = new SeriesTable();
   private long version;
 
-  private final Deque<RowAccess> auditLog = new ArrayDeque<>();
+  private final AuditLog auditLog = new AuditLog();
 
-  private Backup.@Nullable Restore restore;
+  private @Nullable RestoreStatus restore;
   private int declaredWorkerCount;
   private boolean sizeUnconfirmed;
 
@@ -93,16 +83,17 @@ public final class ClusterState implements ReplicatedState {
               version,
               listWorkers(),
               users.listRecords(),
-              List.copyOf(snapshots.values()),
+              snapshots.listRecords(),
               jobs.listJobs(),
               declaredWorkerCount,
-              new TreeMap<>(deletedSnapshots),
+              snapshots.listDeletedSnapshots(),
               listRowAccesses(),
               restore,
-              List.copyOf(knownUploadIds),
+              snapshots.listKnownUploadIds(),
               series.findLegacyHistory(),
               series.listSeries(),
-              sizeUnconfirmed);
+              sizeUnconfirmed,
+              users.listRevokedNames());
     }
     StateCodec.writeValue(image, output);
   }
@@ -115,20 +106,10 @@ public final class ClusterState implements ReplicatedState {
       declaredWorkerCount = image.declaredWorkerCount();
       sizeUnconfirmed = Objects.requireNonNullElse(image.sizeUnconfirmed(), false);
       workers.replaceRecords(image.workers());
-      users.clear();
-      image.users().forEach(users::addUser);
-      snapshots.clear();
-      knownUploadIds.clear();
-      image.snapshots().forEach(this::addSnapshot);
-      if (image.knownUploadIds() != null) {
-        knownUploadIds.clear();
-        knownUploadIds.addAll(image.knownUploadIds());
-      }
+      users.replaceRecords(image.users(), image.revokedUserNames());
+      snapshots.loadImage(image);
       restore = image.restore();
-      auditLog.clear();
-      auditLog.addAll(Objects.requireNonNullElse(image.auditLog(), List.of()));
-      deletedSnapshots.clear();
-      deletedSnapshots.putAll(Objects.requireNonNullElse(image.deletedSnapshots(), Map.of()));
+      auditLog.replaceEntries(image.auditLog());
       series = new SeriesTable();
       series.addStoredSeries(image.series(), image.seriesHistory());
       jobs = new JobTable();
@@ -139,15 +120,29 @@ public final class ClusterState implements ReplicatedState {
   @Override
   public Set<FileReference> getReferencedFiles() {
     List<JobRecord> referringJobs;
+    List<SnapshotRecord> referringSnapshots;
     synchronized (this) {
       referringJobs = new ArrayList<>(jobs.listJobs());
       openBackups.values().forEach(backup -> referringJobs.addAll(backup.jobs()));
+      referringSnapshots = listRetainedSnapshots();
     }
-    return referringJobs.stream()
-        .map(JobRecord::result)
-        .filter(Objects::nonNull)
-        .map(StoredResult::file)
+    return Stream.concat(
+            referringJobs.stream()
+                .map(JobRecord::result)
+                .filter(Objects::nonNull)
+                .map(StoredResult::file),
+            referringSnapshots.stream().map(SnapshotRecord::restoredFile).filter(Objects::nonNull))
         .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the snapshots whose uploaded files must stay: the stored ones, and those of open
+   * backups.
+   */
+  public synchronized List<SnapshotRecord> listRetainedSnapshots() {
+    List<SnapshotRecord> retained = new ArrayList<>(snapshots.listRecords());
+    openBackups.values().forEach(backup -> retained.addAll(backup.snapshots()));
+    return retained;
   }
 
   /** Applies a {@code query} that does not change the table. */
@@ -199,33 +194,31 @@ public final class ClusterState implements ReplicatedState {
     return users.listRecords().stream().map(UserRecord::user).toList();
   }
 
-  public synchronized @Nullable User findUser(String tokenHash) {
-    UserRecord user = users.findUser(tokenHash);
-    return user == null ? null : user.user();
+  /** Applies a {@code query} that does not change the table. */
+  public synchronized <T extends @Nullable Object> T readUsers(Function<UserTable, T> query) {
+    return query.apply(users);
   }
 
-  public synchronized List<SnapshotView> listSnapshots() {
-    return snapshots.values().stream().map(SnapshotRecord::view).toList();
+  /** See {@link UserTable#describeUser}. */
+  public synchronized String describeUser(String userId) {
+    return users.describeUser(userId);
   }
 
-  public synchronized SnapshotView getSnapshot(String name) {
-    SnapshotRecord snapshot = snapshots.get(name);
-    if (snapshot == null) {
-      throw new KeymineException(ErrorCode.NOT_FOUND, "Snapshot '" + name + "' does not exist");
-    }
-    return snapshot.view();
+  public synchronized List<SnapshotRecord> listSnapshotRecords() {
+    return snapshots.listRecords();
+  }
+
+  public List<SnapshotView> listSnapshots() {
+    return listSnapshotRecords().stream().map(SnapshotRecord::view).toList();
+  }
+
+  public SnapshotView getSnapshot(String name) {
+    return getSnapshot(name, null);
   }
 
   /** Throws {@code NOT_FOUND} unless the snapshot has {@code expectedId}, if that is given. */
-  public SnapshotView getSnapshot(String name, @Nullable String expectedId) {
-    SnapshotView view = getSnapshot(name);
-    if (expectedId != null && !view.snapshot().id().equals(expectedId)) {
-      throw new KeymineException(
-          ErrorCode.NOT_FOUND,
-          "Snapshot '%s' no longer has the id %s: it was deleted and re-created, and may have other rows"
-              .formatted(name, expectedId));
-    }
-    return view;
+  public synchronized SnapshotView getSnapshot(String name, @Nullable String expectedId) {
+    return snapshots.getRecord(name, expectedId).view();
   }
 
   /** Returns the job that an earlier request created on the snapshot that this request selects. */
@@ -235,7 +228,7 @@ public final class ClusterState implements ReplicatedState {
       String snapshotName,
       @Nullable String expectedId,
       JobOptions options) {
-    SnapshotRecord current = snapshots.get(snapshotName);
+    SnapshotRecord current = snapshots.findRecord(snapshotName);
     String snapshotId =
         expectedId == null && current != null ? current.view().snapshot().id() : expectedId;
     return jobs.findRepeatedRequest(
@@ -253,10 +246,7 @@ public final class ClusterState implements ReplicatedState {
   }
 
   public synchronized @Nullable Snapshot findSnapshot(SnapshotBinding binding) {
-    SnapshotRecord stored = snapshots.get(binding.name());
-    return stored != null && stored.view().snapshot().id().equals(binding.id())
-        ? stored.view().snapshot()
-        : null;
+    return snapshots.findSnapshot(binding);
   }
 
   /** Returns all snapshots of a job, or null if it has outlived one of them. */
@@ -269,7 +259,7 @@ public final class ClusterState implements ReplicatedState {
   }
 
   private synchronized boolean isRecreated(SnapshotBinding binding) {
-    return snapshots.containsKey(binding.name()) && findSnapshot(binding) == null;
+    return snapshots.isRecreated(binding);
   }
 
   /** Returns whether {@code user} may read every snapshot of {@code job}, and thus its result. */
@@ -293,10 +283,7 @@ public final class ClusterState implements ReplicatedState {
 
   /** The same for a snapshot that a job or a series of {@code owner} refers to. */
   public synchronized SnapshotAccess getAccess(String owner, SnapshotBinding binding) {
-    if (findSnapshot(binding) != null) {
-      return SnapshotAccess.of(getSnapshot(binding.name()));
-    }
-    SnapshotAccess access = deletedSnapshots.get(binding.id());
+    SnapshotAccess access = snapshots.findAccess(binding);
     return access != null ? access : series.getLegacyAccess(binding.id(), owner);
   }
 
@@ -313,7 +300,7 @@ public final class ClusterState implements ReplicatedState {
 
   /** Returns the digest of snapshot {@code name} if it is in {@code digests}, or else the first. */
   public synchronized String selectRequestDigest(String name, List<String> digests) {
-    SnapshotRecord snapshot = snapshots.get(name);
+    SnapshotRecord snapshot = snapshots.findRecord(name);
     return snapshot != null && digests.contains(snapshot.requestDigest())
         ? snapshot.requestDigest()
         : digests.getFirst();
@@ -322,26 +309,22 @@ public final class ClusterState implements ReplicatedState {
   /** Returns the snapshot that the same request created, or throws if another one has the name. */
   public synchronized @Nullable SnapshotView findCreatedSnapshot(
       String name, String requestDigest) {
-    SnapshotRecord snapshot = snapshots.get(name);
-    if (snapshot != null && !snapshot.requestDigest().equals(requestDigest)) {
-      throw new KeymineException(ErrorCode.CONFLICT, "Snapshot '" + name + "' already exists");
-    }
-    return snapshot == null ? null : snapshot.view();
+    return snapshots.findCreatedSnapshot(name, requestDigest);
   }
 
   /** Returns the access to the deleted snapshots that jobs refer to, by snapshot id. */
-  synchronized Map<String, SnapshotAccess> listDeletedSnapshots() {
-    return Map.copyOf(deletedSnapshots);
+  public synchronized Map<String, SnapshotAccess> listDeletedSnapshots() {
+    return snapshots.listDeletedSnapshots();
   }
 
   /** Returns the audit log, oldest first. */
   public synchronized List<RowAccess> listRowAccesses() {
-    return List.copyOf(auditLog);
+    return auditLog.listEntries();
   }
 
   /** Returns false for an upload of another state, such as the one that a restore has replaced. */
   public synchronized boolean isKnownUpload(String uploadId) {
-    return knownUploadIds.contains(uploadId);
+    return snapshots.isKnownUpload(uploadId);
   }
 
   /**
@@ -363,13 +346,8 @@ public final class ClusterState implements ReplicatedState {
    * Throws {@code CONFLICT}, with {@code consequence} in its message, during an exclusive restore.
    */
   public synchronized void checkRestoreFinished(String consequence) {
-    if (restore != null
-        && !restore.finished()
-        && Objects.requireNonNullElse(restore.exclusive(), false)) {
-      throw new KeymineException(
-          ErrorCode.CONFLICT,
-          "The restore of backup %s is unfinished, so %s; repeat 'backup restore' first"
-              .formatted(restore.backupId(), consequence));
+    if (restore != null) {
+      restore.checkFinished(consequence);
     }
   }
 
@@ -377,38 +355,40 @@ public final class ClusterState implements ReplicatedState {
     openBackups.remove(backupId);
   }
 
-  /** Also lists uploads as deleted snapshots, since one may expire before its jobs are restored. */
   private synchronized Backup createBackup(String backupId) {
-    Map<String, SnapshotAccess> accessById = new TreeMap<>(deletedSnapshots);
-    listSnapshots().stream()
-        .filter(view -> view.upload() != null)
-        .forEach(view -> accessById.put(view.snapshot().id(), SnapshotAccess.of(view)));
     return new Backup(
         backupId,
-        List.copyOf(snapshots.values()),
+        snapshots.listRecords(),
         jobs.listJobs().stream().filter(job -> job.state().isFinal()).toList(),
         new Backup.Settings(
             users.listRecords(),
-            accessById,
+            snapshots.listAccessesForBackup(),
             declaredWorkerCount,
             listRowAccesses(),
             series.findLegacyHistory(),
-            series.listSeries()));
+            series.listSeries(),
+            users.listRevokedNames()),
+        /* hasUploadFiles= */ false);
   }
 
   /**
    * Returns whether the restore of {@code backupId} is finished and the state is not empty. Throws
-   * {@code CONFLICT} unless the state is empty or comes from that backup.
+   * {@code CONFLICT} unless the state is empty, or comes from that backup and has lost nothing
+   * since.
    */
   public synchronized boolean checkRestore(String backupId) {
     if (restore != null && restore.backupId().equals(backupId)) {
-      return restore.finished() && !isEmpty();
+      boolean isRestored = restore.finished() && !isEmpty();
+      if (isRestored) {
+        restore.checkWhole();
+      }
+      return isRestored;
     }
     if (!isEmpty()) {
       throw new KeymineException(
           ErrorCode.CONFLICT,
           "A backup restores only into an empty cluster; this one has %d users, %d snapshots and %d jobs"
-              .formatted(listUsers().size(), snapshots.size(), jobs.listJobs().size()));
+              .formatted(listUsers().size(), listSnapshots().size(), jobs.listJobs().size()));
     }
     return false;
   }
@@ -440,35 +420,43 @@ public final class ClusterState implements ReplicatedState {
         declaredWorkerCount = workerCount;
         sizeUnconfirmed = false;
       }
-      case Command.AddUser(var user) -> users.addUser(user);
-      case Command.RevokeUser(var userName) -> users.revokeUser(userName);
-      case Command.AddSnapshot(var snapshot) -> addSnapshot(snapshot);
-      case Command.BeginUpload(var uploadId) -> recordUpload(uploadId);
-      case Command.SetUploadWorkers(var name, var snapshotId, var workerIds) -> {
-        var _ = getSnapshot(name, snapshotId);
-        snapshots.computeIfPresent(name, (_, stored) -> stored.withUploadWorkers(workerIds));
+      case Command.AddUser(var user) -> {
+        checkAddition("no user can be added");
+        users.addUser(user);
       }
-      case Command.RecordRowAccess(var access) -> recordRowAccess(access);
-      case Command.BeginRestore(var backupId, var exclusive) -> beginRestore(backupId, exclusive);
+      case Command.RevokeUser(var userName) -> {
+        users.revokeUser(userName);
+        recordDeletion();
+      }
+      case Command.ReplaceToken(var userName, var tokenHash) ->
+          users.replaceToken(userName, tokenHash);
+      case Command.SetPermissions(var permissions) -> users.setPermissions(permissions);
+      case Command.ConfirmAccess(var readerId, var excludedIds) ->
+          confirmAccess(readerId, excludedIds);
+      case Command.AddSnapshot(var snapshot) -> {
+        checkAddition("no snapshot can be created");
+        snapshots.addSnapshot(snapshot);
+      }
+      case Command.BeginUpload(var uploadId) -> snapshots.recordUpload(uploadId);
+      case Command.SetUploadWorkers(var name, var snapshotId, var workerIds) ->
+          snapshots.updateSnapshot(name, snapshotId, stored -> stored.withUploadWorkers(workerIds));
+      case Command.ReleaseRestoredFile(var name, var snapshotId) ->
+          snapshots.updateSnapshot(name, snapshotId, stored -> stored.withRestoredFile(null));
+      case Command.RecordRowAccess(var access) -> auditLog.addEntry(access);
+      case Command.BeginRestore begin -> beginRestore(begin);
+      case Command.RestoreSnapshot(var snapshot) -> snapshots.addSnapshot(snapshot);
       case Command.RestoreJob(var job) -> jobs.putJob(job);
-      case Command.FinishRestore(var settings, var distrustsSize) ->
-          finishRestore(settings, Objects.requireNonNullElse(distrustsSize, false));
+      case Command.FinishRestore(var settings, var distrustsSize, var disablesAccess) ->
+          finishRestore(settings, Objects.requireNonNullElse(distrustsSize, false), disablesAccess);
       case Command.ChangeReaders(var caller, var name, var added, var removed) ->
-          changeReaders(caller, name, added, removed);
-      case Command.DeleteSnapshot(
-              var caller,
-              var name,
-              var expectedId,
-              var keepsRowCount,
-              var onlyIfUnused) -> {
-        SnapshotView view = getSnapshot(name, expectedId);
-        String snapshotId =
-            deleteSnapshot(
-                caller, name, expectedId, Objects.requireNonNullElse(onlyIfUnused, false));
-        if (Objects.requireNonNullElse(keepsRowCount, false)) {
+          snapshots.changeReaders(caller, name, added, removed);
+      case Command.DeleteSnapshot deletion -> {
+        SnapshotView view = snapshots.deleteSnapshot(deletion, jobs, series);
+        recordDeletion();
+        if (Objects.requireNonNullElse(deletion.keepsRowCount(), false)) {
           series.updateLegacyHistory(history -> history.addDeletedSnapshot(view));
         }
-        return snapshotId;
+        return view.snapshot().id();
       }
       case Command.SubmitJob(var submission, var unreadableFileIds) -> {
         return submitJob(submission, Objects.requireNonNullElse(unreadableFileIds, List.of()));
@@ -488,102 +476,77 @@ public final class ClusterState implements ReplicatedState {
           jobs.putJob(jobs.getCurrentJob(driver).failJob(reason, message, timeMillis));
       case Command.CancelJob(var caller, var jobId, var timeMillis) ->
           jobs.cancelJob(caller, jobId, timeMillis);
+      case Command.AddBaseline(var jobId, var baseline) -> jobs.addBaseline(jobId, baseline);
+      case Command.SetSeries(var record) -> series.putSeries(record);
+      case Command.DeleteSeries(var owner, var name) -> {
+        series.deleteSeries(owner, name);
+        recordDeletion();
+      }
+      case Command.MigrateSeries result ->
+          snapshots.addDeletedSnapshots(series.finishMigration(result));
       case Command.DeleteJob(var caller, var jobId, var olderFailure) -> {
         jobs.deleteJob(caller, jobId);
         series.addLegacyFailure(olderFailure);
+        recordDeletion();
       }
-      case Command.AddBaseline(var jobId, var baseline) -> jobs.addBaseline(jobId, baseline);
-      case Command.SetSeries(var record) -> series.putSeries(record);
-      case Command.DeleteSeries(var owner, var name) -> series.deleteSeries(owner, name);
-      case Command.MigrateSeries result -> deletedSnapshots.putAll(series.finishMigration(result));
     }
     return "";
   }
 
   @GuardedBy("this")
-  private void addSnapshot(SnapshotRecord snapshot) {
-    String name = snapshot.view().snapshot().name();
-    if (findCreatedSnapshot(name, snapshot.requestDigest()) == null) {
-      snapshots.put(name, snapshot);
-      if (snapshot.view().upload() != null) {
-        recordUpload(snapshot.view().upload().id());
-      }
-    }
-  }
-
-  @GuardedBy("this")
-  private void recordUpload(String uploadId) {
-    knownUploadIds.add(uploadId);
-    if (knownUploadIds.size() > MAX_KNOWN_UPLOAD_COUNT) {
-      knownUploadIds.removeFirst();
-    }
-  }
-
-  @GuardedBy("this")
-  private void recordRowAccess(RowAccess access) {
-    auditLog.addLast(access);
-    if (auditLog.size() > MAX_AUDIT_ENTRY_COUNT) {
-      auditLog.removeFirst();
-    }
-  }
-
-  @GuardedBy("this")
-  private void beginRestore(String backupId, @Nullable Boolean exclusive) {
+  private void beginRestore(Command.BeginRestore command) {
     // A repetition must not block a cluster that has been used, where it may never finish.
-    if (restore == null || restore.isReplacedBy(backupId, exclusive, isEmpty())) {
-      restore = new Backup.Restore(backupId, checkRestore(backupId), exclusive);
+    if (restore == null || restore.isReplacedBy(command, isEmpty())) {
+      restore =
+          new RestoreStatus(
+              command.backupId(),
+              checkRestore(command.backupId()),
+              command.exclusive(),
+              command.whole());
     }
   }
 
+  /**
+   * A restore could not add a user or snapshot of the same name. The leader's check may be
+   * outdated.
+   */
+  private void checkAddition(String consequence) {
+    if (restore != null && restore.whole() != null) {
+      restore.checkFinished(consequence);
+    }
+  }
+
+  private void recordDeletion() {
+    restore = restore == null ? null : restore.markDeletion();
+  }
+
   @GuardedBy("this")
-  private void finishRestore(Backup.Settings settings, boolean distrustsSize) {
-    Backup.Restore current = Objects.requireNonNull(restore);
+  private void finishRestore(
+      Backup.Settings settings, boolean distrustsSize, boolean disablesAccess) {
+    RestoreStatus current = Objects.requireNonNull(restore);
     if (!current.finished()) {
-      Set<String> userNames = listUsers().stream().map(User::name).collect(Collectors.toSet());
-      for (UserRecord stored : settings.users()) {
-        if (!userNames.contains(stored.user().name())) {
-          users.addUser(stored);
-        }
+      users.addMissingUsers(settings.users(), settings.revokedUserNames());
+      snapshots.addDeletedSnapshots(settings.deletedSnapshots());
+      if (disablesAccess) {
+        listUsers().forEach(user -> users.setUnconfirmed(user.name(), true));
+        snapshots.replaceReader(UserIds.EVERY_USER, UserIds.EVERY_USER_UNCONFIRMED, List.of());
       }
-      deletedSnapshots.putAll(settings.deletedSnapshots());
       series.addStoredSeries(settings.series(), settings.seriesHistory());
       sizeUnconfirmed = distrustsSize && getConfirmedWorkerCount() == 0;
       declaredWorkerCount = Math.max(declaredWorkerCount, settings.declaredWorkerCount());
-      settings.auditLog().forEach(this::recordRowAccess);
-      restore = new Backup.Restore(current.backupId(), true, current.exclusive());
+      settings.auditLog().forEach(auditLog::addEntry);
+      restore = current.markFinished();
     }
   }
 
   @GuardedBy("this")
-  private void changeReaders(User caller, String name, List<String> added, List<String> removed) {
-    SnapshotView view = getSnapshot(name);
-    Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
-    Set<String> readers = new LinkedHashSet<>(view.readers());
-    readers.addAll(added);
-    removed.forEach(readers::remove);
-    Permissions.checkReaderNames(List.copyOf(readers));
-    snapshots.computeIfPresent(name, (_, stored) -> stored.withReaders(List.copyOf(readers)));
-  }
-
-  @GuardedBy("this")
-  private String deleteSnapshot(
-      User caller, String name, @Nullable String expectedId, boolean onlyIfUnused) {
-    SnapshotView view = getSnapshot(name, expectedId);
-    Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
-    for (JobRecord job : jobs.listActiveJobs()) {
-      if (job.submission().listSnapshots().stream().anyMatch(used -> used.name().equals(name))) {
-        throw new KeymineException(
-            ErrorCode.CONFLICT, "Snapshot '%s' is in use by job %s".formatted(name, job.getId()));
-      }
+  private void confirmAccess(String readerId, List<String> excludedSnapshotIds) {
+    if (readerId.equals(UserIds.EVERY_USER_UNCONFIRMED)) {
+      snapshots.replaceReader(readerId, UserIds.EVERY_USER, excludedSnapshotIds);
+    } else {
+      users.setUnconfirmed(UserIds.getName(readerId), false);
+      snapshots.replaceReader(readerId, readerId, excludedSnapshotIds);
     }
-    if (onlyIfUnused && jobs.countJobsBySnapshot().containsKey(view.snapshot().id())) {
-      throw new KeymineException(
-          ErrorCode.CONFLICT, "A stored job has used snapshot '" + name + "'");
-    }
-    snapshots.remove(name);
-    deletedSnapshots.put(view.snapshot().id(), SnapshotAccess.of(view));
-    deletedSnapshots.keySet().retainAll(series.collectSnapshotIds(jobs));
-    return view.snapshot().id();
   }
 
   private String submitJob(JobSubmission submission, List<String> unreadableFileIds) {

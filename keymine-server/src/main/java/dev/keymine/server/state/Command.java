@@ -32,6 +32,19 @@ public sealed interface Command {
 
   record RevokeUser(String userName) implements Command {}
 
+  record ReplaceToken(String userName, String tokenHash) implements Command {}
+
+  /** Replaces the permissions of the user with the name of {@code permissions}. */
+  record SetPermissions(User permissions) implements Command {}
+
+  /**
+   * Enables what a restore has disabled.
+   *
+   * @param readerId a user's id, or {@link UserIds#EVERY_USER_UNCONFIRMED}
+   * @param excludedSnapshotIds the snapshots that lose this reader instead
+   */
+  record ConfirmAccess(String readerId, List<String> excludedSnapshotIds) implements Command {}
+
   record AddSnapshot(SnapshotRecord snapshot) implements Command {}
 
   /** Precedes the first write of an upload, so that its files may be deleted if it fails. */
@@ -41,6 +54,10 @@ public sealed interface Command {
   record SetUploadWorkers(String name, String snapshotId, List<String> workerIds)
       implements Command {}
 
+  /** Deletes the coordinators' copy of a restored upload. */
+  record ReleaseRestoredFile(String name, String snapshotId) implements Command {}
+
+  /** {@code added} and {@code removed} are user ids. */
   record ChangeReaders(User caller, String name, List<String> added, List<String> removed)
       implements Command {}
 
@@ -137,13 +154,17 @@ public sealed interface Command {
   /**
    * Begins or continues a restore.
    *
-   * @param exclusive see {@link Backup.Restore}; null in older log entries
+   * @param exclusive see {@link RestoreStatus}; null in older log entries
+   * @param whole the same
    */
-  record BeginRestore(String backupId, @Nullable Boolean exclusive) implements Command {
+  record BeginRestore(String backupId, @Nullable Boolean exclusive, @Nullable Boolean whole)
+      implements Command {
     public BeginRestore(String backupId) {
-      this(backupId, true);
+      this(backupId, true, true);
     }
   }
+
+  record RestoreSnapshot(SnapshotRecord snapshot) implements Command {}
 
   record RestoreJob(JobRecord job) implements Command {}
 
@@ -152,8 +173,11 @@ public sealed interface Command {
    *
    * @param distrustsSize whether the backup's cluster size must be declared again; null in older
    *     log entries
+   * @param disablesAccess whether tokens and grants await {@link ConfirmAccess}; false in older log
+   *     entries
    */
-  record FinishRestore(Backup.Settings settings, @Nullable Boolean distrustsSize)
+  record FinishRestore(
+      Backup.Settings settings, @Nullable Boolean distrustsSize, boolean disablesAccess)
       implements Command {}
 
   /** Returns a running job to the queue. */

@@ -8,6 +8,7 @@ import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.Permissions;
+import dev.keymine.server.auth.UserIds;
 import dev.keymine.server.protocol.DriverId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -306,7 +307,7 @@ public final class JobTable {
           ErrorCode.LIMIT_EXCEEDED,
           "Too many unfinished jobs: user '%s' has %d (limit %d), the cluster has %d (limit %d)"
               .formatted(
-                  owner,
+                  UserIds.getName(owner),
                   ownCount,
                   MAX_ACTIVE_JOB_COUNT_PER_USER,
                   activeJobs.size(),

@@ -2,18 +2,30 @@ package dev.keymine.server.state;
 
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.api.snapshot.Upload;
+import dev.keymine.raft.model.FileReference;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of a snapshot.
  *
  * @param requestDigest of the creating request's owner, id and arguments, to recognize a retry
+ * @param restoredFile the coordinators' copy of a restored upload, until enough workers have one
  */
-public record SnapshotRecord(SnapshotView view, String requestDigest) {
-  SnapshotRecord withUploadWorkers(List<String> workerIds) {
+public record SnapshotRecord(
+    SnapshotView view, String requestDigest, @Nullable FileReference restoredFile) {
+  public SnapshotRecord(SnapshotView view, String requestDigest) {
+    this(view, requestDigest, null);
+  }
+
+  public SnapshotRecord withRestoredFile(@Nullable FileReference file) {
+    return new SnapshotRecord(view, requestDigest, file);
+  }
+
+  public SnapshotRecord withUploadWorkers(List<String> workerIds) {
     Upload upload = Objects.requireNonNull(view.upload());
     List<ShardLocation> locations =
         workerIds.stream().map(workerId -> new ShardLocation(workerId, upload.getPath())).toList();
@@ -26,13 +38,11 @@ public record SnapshotRecord(SnapshotView view, String requestDigest) {
             view.readers(),
             view.createTimeMillis(),
             upload),
-        requestDigest);
+        requestDigest,
+        restoredFile);
   }
 
   SnapshotRecord withReaders(List<String> readers) {
-    return new SnapshotRecord(
-        new SnapshotView(
-            view.snapshot(), view.owner(), readers, view.createTimeMillis(), view.upload()),
-        requestDigest);
+    return new SnapshotRecord(view.withAccess(view.owner(), readers), requestDigest, restoredFile);
   }
 }

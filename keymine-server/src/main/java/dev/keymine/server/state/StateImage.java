@@ -16,8 +16,9 @@ record StateImage(
     int declaredWorkerCount,
     @Nullable Map<String, SnapshotAccess> deletedSnapshots,
     @Nullable List<RowAccess> auditLog,
-    Backup.@Nullable Restore restore,
+    @Nullable RestoreStatus restore,
     @Nullable List<String> knownUploadIds,
     @Nullable LegacySeriesHistory seriesHistory,
     @Nullable List<SeriesRecord> series,
-    @Nullable Boolean sizeUnconfirmed) {}
+    @Nullable Boolean sizeUnconfirmed,
+    @Nullable List<String> revokedUserNames) {}

@@ -6,6 +6,7 @@ import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.SnapshotAccess;
+import dev.keymine.server.auth.UserIds;
 import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.protocol.ResultSummary;
 import java.lang.ref.WeakReference;
@@ -147,7 +148,8 @@ public final class StateQuota {
         || getClusterBytes() + sizeBytes > clusterLimitBytes) {
       measureState();
     }
-    checkLimit("user '" + owner + "'", getUserBytes(owner), sizeBytes, userLimitBytes);
+    checkLimit(
+        "user '" + UserIds.getName(owner) + "'", getUserBytes(owner), sizeBytes, userLimitBytes);
     checkLimit("the cluster", getClusterBytes(), sizeBytes, clusterLimitBytes);
     reservedBytes.merge(owner, sizeBytes, Long::sum);
   }

@@ -1,49 +1,173 @@
 package dev.keymine.server.state;
 
 import dev.keymine.api.cluster.User;
+import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.server.auth.UserIds;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The users of the replicated state. {@link ClusterState} guards it. */
-final class UserTable {
-  private final Map<String, UserRecord> usersByTokenHash = new TreeMap<>();
+/**
+ * The users of the replicated state, and the translation between their names and ids. {@link
+ * ClusterState} guards it.
+ */
+public final class UserTable {
+  private final Map<String, UserRecord> usersByName = new TreeMap<>();
+  private final Map<String, UserRecord> usersByTokenHash = new HashMap<>();
+
+  /**
+   * Lacks the revocations that an earlier release has compacted, so no command may depend on it.
+   */
+  private final Set<String> revokedNames = new TreeSet<>();
+
+  /** Includes the built-in admin. */
+  public @Nullable User findByName(String name) {
+    if (name.equals(User.ADMIN.name())) {
+      return User.ADMIN;
+    }
+    UserRecord stored = usersByName.get(name);
+    return stored == null ? null : stored.user();
+  }
+
+  /** Returns null for a revoked user. */
+  public @Nullable User findById(String id) {
+    User user = findByName(UserIds.getName(id));
+    return user != null && user.id().equals(id) ? user : null;
+  }
+
+  public @Nullable User findByTokenHash(String tokenHash) {
+    UserRecord stored = usersByTokenHash.get(tokenHash);
+    return stored == null ? null : stored.user();
+  }
+
+  /** Returns the name of {@code id}, with a suffix if that name now belongs to another user. */
+  public String describeUser(String id) {
+    String name = UserIds.getName(id);
+    User current = findByName(name);
+    return current == null || current.id().equals(id) ? name : name + " (revoked)";
+  }
+
+  /** Returns {@code view} with names in place of ids, and without its revoked readers. */
+  public SnapshotView describeSnapshot(SnapshotView view) {
+    return view.withAccess(
+        describeUser(view.owner()),
+        view.readers().stream()
+            .filter(id -> !isRevokedReader(id))
+            .map(id ->
+                id.equals(UserIds.EVERY_USER_UNCONFIRMED) ? "* (unconfirmed)" : UserIds.getName(id))
+            .toList());
+  }
+
+  public boolean isRevokedReader(String id) {
+    return !UserIds.getName(id).equals(UserIds.EVERY_USER) && findById(id) == null;
+  }
+
+  /** Returns the ids of readers, or throws {@code INVALID_ARGUMENT} for a name that no user has. */
+  public List<String> resolveReaders(List<String> names) {
+    return names.stream().map(this::resolveReader).toList();
+  }
+
+  private String resolveReader(String name) {
+    if (name.equals(UserIds.EVERY_USER)) {
+      return name;
+    }
+    User user = findByName(name);
+    if (user == null) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Reader '%s' is not a user; correct the name, or ask an admin to add the user"
+              .formatted(name));
+    }
+    return user.id();
+  }
+
+  public List<String> listRevokedNames() {
+    return List.copyOf(revokedNames);
+  }
 
   List<UserRecord> listRecords() {
-    return List.copyOf(usersByTokenHash.values());
+    return List.copyOf(usersByName.values());
   }
 
-  @Nullable UserRecord findUser(String tokenHash) {
-    return usersByTokenHash.get(tokenHash);
+  void replaceRecords(List<UserRecord> users, @Nullable List<String> newRevokedNames) {
+    usersByName.clear();
+    usersByTokenHash.clear();
+    revokedNames.clear();
+    addMissingUsers(users, newRevokedNames);
   }
 
+  void addMissingUsers(List<UserRecord> users, @Nullable List<String> addedRevokedNames) {
+    users.stream()
+        .filter(added -> !usersByName.containsKey(added.user().name()))
+        .forEach(this::putUser);
+    revokedNames.addAll(Objects.requireNonNullElse(addedRevokedNames, List.of()));
+  }
+
+  /** Does nothing for a repeated request, which differs only in what the leader has assigned. */
   void addUser(UserRecord added) {
-    UserRecord tokenOwner = usersByTokenHash.get(added.tokenHash());
-    if (added.equals(tokenOwner)) {
+    User user = added.user();
+    User holder = findByTokenHash(added.tokenHash());
+    if (holder != null && holder.equals(user.withIdentity(holder.id(), holder.reusedName()))) {
       return;
     }
-    String name = added.user().name();
-    if (name.equals(User.ADMIN.name())
-        || usersByTokenHash.values().stream().anyMatch(other -> other.user().name().equals(name))) {
+    if (findByName(user.name()) != null) {
       throw new KeymineException(
-          ErrorCode.CONFLICT, "User '" + name + "' already exists; revoke it to replace its token");
+          ErrorCode.CONFLICT,
+          "User '%s' already exists; 'user rotate' replaces its token".formatted(user.name()));
     }
-    if (tokenOwner != null) {
-      throw new KeymineException(ErrorCode.CONFLICT, "Another user has this token");
-    }
-    usersByTokenHash.put(added.tokenHash(), added);
+    putUser(added);
+  }
+
+  void replaceToken(String name, String tokenHash) {
+    putUser(new UserRecord(getRecord(name).user(), tokenHash));
+  }
+
+  void setPermissions(User permissions) {
+    UserRecord stored = getRecord(permissions.name());
+    User user = stored.user();
+    putUser(
+        new UserRecord(
+            permissions
+                .withIdentity(user.id(), user.reusedName())
+                .withUnconfirmed(user.unconfirmed()),
+            stored.tokenHash()));
+  }
+
+  void setUnconfirmed(String name, boolean unconfirmed) {
+    UserRecord stored = getRecord(name);
+    putUser(new UserRecord(stored.user().withUnconfirmed(unconfirmed), stored.tokenHash()));
   }
 
   void revokeUser(String name) {
-    if (!usersByTokenHash.values().removeIf(user -> user.user().name().equals(name))) {
-      throw new KeymineException(ErrorCode.NOT_FOUND, "User '" + name + "' does not exist");
-    }
+    usersByTokenHash.remove(getRecord(name).tokenHash());
+    usersByName.remove(name);
+    revokedNames.add(name);
   }
 
-  void clear() {
-    usersByTokenHash.clear();
+  private UserRecord getRecord(String name) {
+    UserRecord stored = usersByName.get(name);
+    if (stored == null) {
+      throw new KeymineException(ErrorCode.NOT_FOUND, "User '" + name + "' does not exist");
+    }
+    return stored;
+  }
+
+  private void putUser(UserRecord stored) {
+    User holder = findByTokenHash(stored.tokenHash());
+    if (holder != null && !holder.id().equals(stored.user().id())) {
+      throw new KeymineException(ErrorCode.CONFLICT, "Another user has this token");
+    }
+    UserRecord replaced = usersByName.put(stored.user().name(), stored);
+    if (replaced != null) {
+      usersByTokenHash.remove(replaced.tokenHash());
+    }
+    usersByTokenHash.put(stored.tokenHash(), stored);
   }
 }

@@ -571,7 +571,9 @@ paths:
   /api/v1/backup:
     get:
       operationId: downloadBackup
-      summary: Download the users, snapshots, final jobs and results (admin)
+      summary: Download the users, snapshots, uploaded files, final jobs and results (admin); 409 if an uploaded file is unavailable
+      parameters:
+        - {name: without_uploads, in: query, description: Omit the uploaded files, schema: {type: boolean}}
       responses:
         "200":
           description: Chunked. The entry manifest.json says what it holds.
@@ -580,7 +582,7 @@ paths:
   /api/v1/restore:
     get:
       operationId: checkRestore
-      summary: Check that a backup can be restored (admin); 409 if the cluster has other content
+      summary: Check that a backup can be restored (admin); 409 if the cluster has other content, or only a part of this backup
       parameters:
         - {name: backup_id, in: query, description: The id in the manifest, schema: {type: string}}
       responses:
@@ -628,24 +630,96 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}
       responses:
-        "200":
-          description: The new token
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [token]
-                properties:
-                  token: {type: string}
+        "200": {$ref: "#/components/responses/Token"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/users/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
     delete:
       operationId: revokeUser
-      summary: Revoke a user's token (admin); the user's jobs and snapshots stay
+      summary: Remove a user (admin); its jobs and snapshots stay, and a later user of the name inherits nothing
       responses:
         "204": {description: Revoked}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/users/{name}/token:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: rotateToken
+      summary: Replace a user's token, and end its sessions (admin); the user keeps everything else
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                token: {$ref: "#/components/schemas/User/properties/token"}
+      responses:
+        "200": {$ref: "#/components/responses/Token"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/users/{name}/permissions:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    put:
+      operationId: setPermissions
+      summary: Replace a user's permissions (admin)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                admin: {$ref: "#/components/schemas/User/properties/admin"}
+                high_priority: {$ref: "#/components/schemas/User/properties/high_priority"}
+                monitor: {$ref: "#/components/schemas/User/properties/monitor"}
+                paths: {$ref: "#/components/schemas/User/properties/paths"}
+      responses:
+        "204": {description: Replaced}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/users/{name}/confirm:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: confirmAccess
+      summary: Enable the token and the grants of a restored user, or with the name * the grants to every user (admin)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                without_snapshots: {$ref: "#/components/schemas/Names", description: The snapshots that lose this reader instead}
+      responses:
+        "204": {description: Confirmed}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/unconfirmed:
+    get:
+      operationId: listUnconfirmed
+      summary: List the access that a restore has disabled (admin)
+      responses:
+        "200":
+          description: The unconfirmed users, and * if grants to every user are disabled
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [unconfirmed]
+                properties:
+                  unconfirmed:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, reader_of]
+                      properties:
+                        name: {type: string}
+                        admin: {$ref: "#/components/schemas/User/properties/admin"}
+                        high_priority: {$ref: "#/components/schemas/User/properties/high_priority"}
+                        monitor: {$ref: "#/components/schemas/User/properties/monitor"}
+                        paths: {$ref: "#/components/schemas/User/properties/paths"}
+                        reader_of: {$ref: "#/components/schemas/Names", description: Includes deleted snapshots that have results}
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
@@ -663,6 +737,16 @@ components:
     Lhs: {name: lhs, in: query, description: Repeatable; each must occur in the LHS, schema: {$ref: "#/components/schemas/Names"}}
     Rhs: {name: rhs, in: query, schema: {type: string}}
   responses:
+    Token:
+      description: The new token
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [token]
+            properties:
+              token: {type: string}
     Error:
       description: A refusal or a failure. After 503 a change may or may not have been made.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -1481,6 +1565,8 @@ components:
           type: array
           items: {type: string}
           description: Directories and files under the data roots that the user may snapshot, beside users/NAME; . is all
+        state: {enum: [active, unconfirmed], readOnly: true, description: A restore makes every user unconfirmed}
+        reused_name: {type: boolean, readOnly: true, description: "An earlier user had the name, so users/NAME is granted only by paths"}
         token:
           type: string
           writeOnly: true

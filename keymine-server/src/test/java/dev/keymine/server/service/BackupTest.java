@@ -5,7 +5,6 @@ import static dev.keymine.testsupport.Conditions.pollCondition;
 import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.JobOptions;
@@ -21,7 +20,6 @@ import dev.keymine.raft.model.FileContent;
 import dev.keymine.server.TestCluster;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.storage.spi.InputOptions;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -37,7 +35,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -284,7 +281,12 @@ class BackupTest {
                 null)
             .id();
 
-    JsonObject manifest = readManifest(createBackup(source));
+    assertThatThrownBy(() -> createBackup(source))
+        .hasMessageContaining("3 upload(s): first, second, third");
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    source.getLeader().prepareBackup(User.ADMIN, /* withUploads= */ false).writeContent(backup);
+    JsonObject manifest = readManifest(backup.toByteArray());
+    assertThat(manifest.getBoolean("has_upload_files")).isFalse();
 
     assertThat(manifest.getObjects("omitted_unfinished_jobs"))
         .containsExactly(
@@ -293,49 +295,41 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K39", message = "the revoked token is refused")
   void keepsATokenRevokedAfterARestore() throws IOException {
     String token = Identifiers.generateToken();
-    source.getLeader().addUser(User.ADMIN, new User("ana", false, false, List.of(), false), token);
+    source
+        .getLeader()
+        .manageUsers(User.ADMIN)
+        .addUser(new User("ana", false, false, List.of(), false), token);
     byte[] backup = createBackup(source);
-    source.getLeader().revokeUser(User.ADMIN, "ana");
+    source.getLeader().manageUsers(User.ADMIN).revokeUser("ana");
 
     restoreBackup(backup);
 
-    assertThat(catchThrowable(() -> target.getLeader().authenticate(token)))
-        .as("the revoked token is refused")
-        .isNotNull();
+    assertThatThrownBy(() -> target.getLeader().authenticate(token))
+        .hasMessageContaining("keymine user confirm ana");
   }
 
-  @Test
-  @ExpectedFailure(bug = "X69", message = "the restored snapshots")
-  void restoresABackupAgainIntoAPartlyEmptiedCluster() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot", "job", "user"})
+  void refusesToRestoreIntoAPartlyEmptiedCluster(String deletedKind) throws IOException {
+    source
+        .getLeader()
+        .manageUsers(User.ADMIN)
+        .addUser(new User("ana", false, false, List.of()), Identifiers.generateToken());
     byte[] backup = createBackup(source);
     restoreBackup(backup);
-    target.getLeader().deleteSnapshot(User.ADMIN, "third", null);
-
     restoreBackup(backup);
-
-    assertThat(target.getLeader().listSnapshots(User.ADMIN))
-        .extracting(view -> view.snapshot().name())
-        .as("the restored snapshots")
-        .containsExactly("first", "second", "third");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "K22", message = "the entries of the backup")
-  void includesUploadedFiles() throws IOException {
-    List<String> entryNames = new ArrayList<>();
-    try (ZipInputStream archive =
-        new ZipInputStream(new ByteArrayInputStream(createBackup(source)))) {
-      for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
-        entryNames.add(entry.getName());
-      }
+    ClusterService service = target.getLeader();
+    switch (deletedKind) {
+      case "snapshot" -> service.deleteSnapshot(User.ADMIN, "third", null);
+      case "job" -> service.deleteJob(User.ADMIN, jobIds.getFirst());
+      default -> service.manageUsers(User.ADMIN).revokeUser("ana");
     }
 
-    assertThat(entryNames)
-        .as("the entries of the backup")
-        .anyMatch(name -> name.endsWith("first.csv"));
+    assertThatThrownBy(() -> restoreBackup(backup))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
+        .hasMessageContaining("deleted since");
   }
 
   /** Returns the job's id. The random column names exceed every buffer of a backup. */

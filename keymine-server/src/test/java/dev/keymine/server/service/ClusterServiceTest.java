@@ -112,29 +112,29 @@ class ClusterServiceTest {
     ClusterService service = startCluster(1, 2);
     assertThat(service.authenticate(cluster.getAdminToken())).isEqualTo(ADMIN);
     String token = Identifiers.generateToken();
-    service.addUser(ADMIN, ANA, token);
+    service.manageUsers(ADMIN).addUser(ANA, token);
 
-    assertThat(service.authenticate(token)).isEqualTo(ANA);
+    User ana = service.authenticate(token);
+    assertThat(ana).isEqualTo(ANA.withIdentity(ana.id(), false));
     JobOptions high = Fixtures.createOptions(-1, 0, Priority.HIGH);
-    assertCode(() -> service.submitJob(ANA, "addresses", high, null), ErrorCode.PERMISSION_DENIED);
+    assertCode(() -> service.submitJob(ana, "addresses", high, null), ErrorCode.PERMISSION_DENIED);
+    assertCode(() -> service.manageUsers(ana), ErrorCode.PERMISSION_DENIED);
+    assertCode(() -> service.setWorkerDraining(ana, "worker-0", true), ErrorCode.PERMISSION_DENIED);
     assertCode(
-        () -> service.addUser(ANA, new User("ben", true, true, List.of(".")), token),
-        ErrorCode.PERMISSION_DENIED);
-    assertCode(() -> service.setWorkerDraining(ANA, "worker-0", true), ErrorCode.PERMISSION_DENIED);
-    assertCode(
-        () -> service.addUser(ADMIN, new User("a\nb", false, false, List.of(".")), token),
+        () ->
+            service.manageUsers(ADMIN).addUser(new User("a\nb", false, false, List.of(".")), token),
         ErrorCode.INVALID_ARGUMENT);
 
     service.createSnapshot(ADMIN, defineSnapshot("shared", 2), List.of("ana"), null);
-    assertThat(service.explain(ANA, "shared", List.of("zip"), "city", false).witness())
+    assertThat(service.explain(ana, "shared", List.of("zip"), "city", false).witness())
         .extracting(row -> row.values().get("city"))
         .containsExactlyInAnyOrder("a", "c");
     service.changeReaders(ADMIN, "shared", List.of(), List.of("ana"));
     assertCode(
-        () -> service.explain(ANA, "shared", List.of("zip"), "city", false),
+        () -> service.explain(ana, "shared", List.of("zip"), "city", false),
         ErrorCode.PERMISSION_DENIED);
 
-    service.revokeUser(ADMIN, "ana");
+    service.manageUsers(ADMIN).revokeUser("ana");
     assertCode(() -> service.authenticate(token), ErrorCode.UNAUTHENTICATED);
   }
 

@@ -22,7 +22,6 @@ import dev.keymine.server.state.JobExecution.WithdrawalCause;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -54,7 +53,6 @@ class ClusterStateTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "X54", message = "Snapshot 'orders' already exists")
   void restoresASnapshotWhoseNameAConcurrentCreationUses() {
     apply(new Command.DeleteSnapshot(User.ADMIN, "orders"));
     SnapshotRecord created =
@@ -70,7 +68,9 @@ class ClusterStateTest {
                   return "";
                 });
 
-    apply(createAddSnapshot());
+    apply(
+        new Command.RestoreSnapshot(
+            new SnapshotRecord(new SnapshotView(SNAPSHOT, "ana", List.of(), 0), "digest")));
 
     assertThat(state.getSnapshot("orders").owner()).isEqualTo("ana");
   }

@@ -163,7 +163,7 @@ public final class DirectoryDataRoot implements DataRoot {
         throw new KeymineException(
             ErrorCode.PERMISSION_DENIED,
             path
-                + " leads outside the user's paths; an admin grants its target with 'user add --paths'");
+                + " leads outside the user's paths; an admin grants its target with 'user set-permissions --paths'");
       }
       return realPath;
     } catch (IOException e) {
