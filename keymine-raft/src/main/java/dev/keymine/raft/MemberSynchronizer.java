@@ -68,6 +68,9 @@ final class MemberSynchronizer implements Runnable {
       try {
         parts.storageMonitor().checkStorage();
         if (joined) {
+          if (parts.member().getLeadership().leaderId() == null) {
+            parts.guard().verifyCluster(parts.receiver().getLocalStatus());
+          }
           maintainFiles();
         } else {
           rejoinGroup();

@@ -193,15 +193,16 @@ public final class ReplicatedStore implements AutoCloseable {
   }
 
   /**
-   * Returns the id that is new after each restore. Only a member that takes part in Raft has it.
+   * Returns the identity that is new after each restore and forced rejoin. Only a member that takes
+   * part in Raft has it.
    */
-  public String getClusterId() {
+  public ClusterIdentity getClusterIdentity() {
     ClusterIdentity cluster = directory.getIdentity().cluster();
     if (cluster == null) {
       throw new KeymineException(
           ErrorCode.UNAVAILABLE, "Coordinator " + config.memberId() + " has no cluster id yet");
     }
-    return cluster.id();
+    return cluster;
   }
 
   /** See {@link RaftMember#isLeaderSilent}. */
@@ -221,7 +222,7 @@ public final class ReplicatedStore implements AutoCloseable {
 
   /**
    * Ends the wait of every member that is rejoining. Commands that only {@code excludedIds} or
-   * damaged disks had are lost.
+   * damaged disks had are lost, and the members continue under a new {@link ClusterIdentity}.
    *
    * @param excludedIds exactly the members that do not answer
    * @return the ids of the members that were rejoining
@@ -229,7 +230,15 @@ public final class ReplicatedStore implements AutoCloseable {
    *     if {@code excludedIds} are not the others
    */
   public List<String> forceRejoin(Collection<String> excludedIds) {
-    return forcedRejoin.forceRejoin(excludedIds);
+    return forceRejoin(excludedIds, /* hasLostCommits= */ false);
+  }
+
+  /**
+   * With {@code hasLostCommits}, which a record outside the members has shown, no member needs to
+   * be rejoining.
+   */
+  public List<String> forceRejoin(Collection<String> excludedIds, boolean hasLostCommits) {
+    return forcedRejoin.forceRejoin(excludedIds, hasLostCommits);
   }
 
   public ReplicatedFiles getFiles() {

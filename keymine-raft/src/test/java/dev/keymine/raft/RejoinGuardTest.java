@@ -149,7 +149,7 @@ class RejoinGuardTest {
   }
 
   @Test
-  void overwritesEntryOfExcludedMemberAfterForcedRejoin() throws IOException {
+  void refusesExcludedMemberAfterForcedRejoin() throws IOException {
     try (TestCluster cluster = new TestCluster(root, 5)) {
       String holderId = restartWithoutLastHolder(cluster, DiskLoss.OLD, DiskLoss.OLD);
       List<String> otherIds = cluster.getOtherIds(holderId);
@@ -159,6 +159,10 @@ class RejoinGuardTest {
       String leaderId = cluster.waitForLeader(otherIds);
       assertThat(cluster.getStore(leaderId).awaitReadBarrier()).isGreaterThan(holderTerm + 1000);
       assertThat(cluster.submit(leaderId, "y")).isEqualTo("1");
+      cluster.start(holderId);
+      waitUntil("excluded member stops", cluster.getStore(holderId).getFailure()::isDone);
+      cluster.stop(holderId);
+      cluster.wipeDisk(holderId);
       cluster.startAll();
       cluster.waitForValues(List.of("y"));
     }
@@ -244,14 +248,64 @@ class RejoinGuardTest {
       cluster.start(lastId);
       cluster.submit(cluster.waitForLeader(runningIds), "y");
       CompletableFuture<KeymineException> failure = cluster.getStore(lastId).getFailure();
-      waitUntil(
-          "excluded member stops or catches up",
-          () -> failure.isDone() || cluster.getState(lastId).getValues().contains("y"));
-      if (failure.isDone()) {
-        assertThat(failure.join()).hasMessageContaining("which the cluster has lost");
-      } else {
-        assertThat(cluster.getState(lastId).getValues()).containsExactly(lastId, "y");
+      waitUntil("excluded member stops", failure::isDone);
+      assertThat(failure.join()).hasMessageContaining("holds the state of another cluster");
+    }
+  }
+
+  /** The first forced rejoin has higher terms than the second, which knows nothing of it. */
+  @Test
+  void keepsCommitOfSecondForcedRejoinWithLowerTerms() {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.startAll();
+      cluster.stop(cluster.getMemberIds());
+      List<String> firstIds = List.of("member-0", "member-2");
+      firstIds.forEach(cluster::start);
+      for (int i = 0; i < 2; i++) {
+        cluster.getStore("member-0").forceRejoin(List.of("member-1"), /* hasLostCommits= */ true);
       }
+      cluster.submit(cluster.waitForLeader(firstIds), "discarded");
+      cluster.waitForValues(List.of("discarded"));
+
+      cluster.stop(firstIds);
+      cluster.wipeDisk("member-0");
+      List<String> secondIds = List.of("member-0", "member-1");
+      secondIds.forEach(cluster::start);
+      cluster.getStore("member-0").forceRejoin(List.of("member-2"));
+      cluster.submit(cluster.waitForLeader(secondIds), "x");
+      cluster.waitForValues(List.of("x"));
+
+      cluster.stop(secondIds);
+      cluster.getMemberIds().forEach(cluster::start);
+      waitUntil("excluded member stops", cluster.getStore("member-2").getFailure()::isDone);
+      cluster.stop("member-2");
+      cluster.wipeDisk("member-2");
+      cluster.startAll();
+      cluster.waitForValues(List.of("x"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"member-0", "member-1"})
+  void completesInterruptedForcedRejoin(String retryId) {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.submit(cluster.startAll(), "x");
+      cluster.waitForValues(List.of("x"));
+      cluster.stop(cluster.getMemberIds());
+      List<String> ids = List.of("member-0", "member-1");
+      ids.forEach(cluster::start);
+      cluster.dropCalls(call -> call.request() instanceof MemberMessages.ForceRejoin);
+      assertFailsWith(
+          ErrorCode.UNAVAILABLE,
+          () -> cluster.getStore("member-0").forceRejoin(List.of("member-2")));
+      cluster.stop(ids);
+      cluster.deliverAllCalls();
+      ids.forEach(cluster::start);
+
+      cluster.getStore(retryId).forceRejoin(List.of("member-2"));
+
+      cluster.submit(cluster.waitForLeader(ids), "y");
+      cluster.waitForValues(List.of("x", "y"));
     }
   }
 

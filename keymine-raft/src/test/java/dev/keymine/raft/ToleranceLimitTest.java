@@ -3,14 +3,10 @@ package dev.keymine.raft;
 import static dev.keymine.testsupport.Conditions.pollCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.raft.TestCluster.Call;
-import dev.keymine.raft.peer.MemberMessages.ForceRejoin;
 import dev.keymine.testsupport.Conditions;
 import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,19 +17,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class ToleranceLimitTest {
   @TempDir Path root;
-
-  @Test
-  @ExpectedFailure(bug = "K18", message = "the acknowledged values")
-  void keepsCommitWhenBothOfItsDisksAreOld() throws IOException {
-    try (TestCluster cluster = new TestCluster(root, 3)) {
-      for (String id : commitOnBareMajority(cluster)) {
-        cluster.restoreDisk(id);
-      }
-      assertThat(cluster.getState(cluster.startAll()).getValues())
-          .as("the acknowledged values")
-          .contains("x");
-    }
-  }
 
   @Test
   @ExpectedFailure(bug = "K19", message = "the acknowledged values")
@@ -78,41 +61,6 @@ class ToleranceLimitTest {
                   () -> cluster.findLeader(runningIds).isPresent(), TestCluster.ELECTION_PERIOD))
           .as("the four running members have a leader")
           .isTrue();
-    }
-  }
-
-  /** The first forced rejoin is sent as by a coordinator whose clock is one day ahead. */
-  @Test
-  @ExpectedFailure(bug = "L24", message = "the values after the second forced rejoin")
-  void keepsCommitOfSecondForcedRejoinWhenTheClockOfTheFirstWasAhead() {
-    try (TestCluster cluster = new TestCluster(root, 3)) {
-      cluster.startAll();
-      cluster.stop(cluster.getMemberIds());
-      List<String> firstIds = List.of("member-0", "member-2");
-      firstIds.forEach(cluster::start);
-      long clockTerm =
-          ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plus(1, ChronoUnit.DAYS));
-      for (String id : firstIds) {
-        cluster.replayCall(
-            new Call("member-0", id, new ForceRejoin(List.of("member-1"), clockTerm)));
-      }
-      cluster.submit(cluster.waitForLeader(firstIds), "discarded");
-      cluster.waitForValues(List.of("discarded"));
-
-      cluster.stop(firstIds);
-      cluster.wipeDisk("member-0");
-      List<String> secondIds = List.of("member-0", "member-1");
-      secondIds.forEach(cluster::start);
-      cluster.getStore("member-0").forceRejoin(List.of("member-2"));
-      cluster.submit(cluster.waitForLeader(secondIds), "x");
-      cluster.waitForValues(List.of("x"));
-
-      cluster.stop(secondIds);
-      cluster.getMemberIds().forEach(cluster::start);
-      String leaderId = cluster.waitForLeader(cluster.getMemberIds());
-      assertThat(cluster.getState(leaderId).getValues())
-          .as("the values after the second forced rejoin")
-          .containsExactly("x");
     }
   }
 

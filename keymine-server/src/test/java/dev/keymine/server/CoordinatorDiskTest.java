@@ -132,6 +132,8 @@ class CoordinatorDiskTest {
       FileUtils.deleteDirectory(state.toFile());
       Files.move(directory.resolve("copy"), state);
       cluster.startCoordinator("coordinator-0");
+      waitUntil(() -> cluster.getLeader().getNodeStatus().rejoinWait() != null);
+      cluster.getLeader().forceRejoin(User.ADMIN, List.of());
 
       waitUntil("the driver has stopped", () -> driverCount.get() == 0);
     }

@@ -14,8 +14,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "force-rejoin",
     description = {
-      "Let waiting coordinators elect a leader without those that do not answer.",
-      "Changes that only those, or damaged disks, had are lost for good."
+      "Continue from the most recent state of the coordinators that answer.",
+      "Changes that only the others, or damaged or replaced disks, had are lost for good: snapshots, jobs and results may be missing, and deleted ones, revoked users and removed readers may be back."
     },
     footerHeading = "%nExample:%n",
     footer = "  keymine cluster force-rejoin --without coordinator-2 --accept-data-loss")
@@ -41,7 +41,15 @@ public final class ForceRejoinCommand extends ClientCommand {
         new JsonObject().set("without", excludedIds).set("accept_data_loss", acceptsDataLoss);
     JsonObject reply =
         client.send(ApiRequest.create("POST", "coordinators", "force-rejoin").withBody(body));
-    getEnvironment().printMessage("Rejoining: " + String.join(", ", reply.getStrings("rejoining")));
+    List<String> rejoiningIds = reply.getStrings("rejoining");
+    if (!rejoiningIds.isEmpty()) {
+      getEnvironment().printMessage("Rejoining: " + String.join(", ", rejoiningIds));
+    }
+    getEnvironment()
+        .printMessage(
+            "The cluster continues from the most recent state of the coordinators that answered. Later changes are lost:"
+                + " snapshots, jobs, results and users may be missing, and deleted ones, revoked users and removed readers may be back."
+                + " Review 'keymine user list' and 'keymine snapshot list'");
     for (String id : excludedIds) {
       getEnvironment()
           .printMessage(

@@ -99,6 +99,15 @@ record ClusterPoll(
             .collect(Collectors.toSet()));
   }
 
+  /** Returns the identity under which these members continue after a forced rejoin. */
+  ClusterIdentity createNextIdentity() {
+    return (cluster != null ? cluster : createIdentity())
+        .createSuccessor(
+            listMembers().stream()
+                .map(status -> status.identity().directoryId())
+                .collect(Collectors.toSet()));
+  }
+
   /** A log without an identity may be of any cluster, unless the identity was created for it. */
   private static boolean canJoin(MemberStatus status, @Nullable ClusterIdentity cluster) {
     ClusterIdentity storedCluster = status.identity().cluster();

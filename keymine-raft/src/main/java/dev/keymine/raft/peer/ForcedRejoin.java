@@ -3,31 +3,42 @@ package dev.keymine.raft.peer;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.raft.model.ClusterIdentity;
+import dev.keymine.raft.model.DirectoryIdentity;
 import dev.keymine.raft.model.StoreConfig;
 import dev.keymine.raft.peer.MemberMessages.ForceRejoin;
 import dev.keymine.raft.peer.MemberMessages.MemberStatus;
+import dev.keymine.raft.peer.MemberMessages.PrepareRejoin;
 import dev.keymine.raft.peer.MemberMessages.RejoinPhase;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.Request;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Checks an operator's decision to rejoin without some members, and passes it to the others. */
+/**
+ * Checks an operator's decision to rejoin without some members, and passes it to the others. They
+ * continue under a new cluster id, so no log of an excluded member is ever compared with theirs.
+ */
 public record ForcedRejoin(
     StoreConfig config, PeerClient peers, RejoinGuard guard, Supplier<MemberStatus> localStatus) {
   /** Clients abandon a coordinator that is not the leader after 2 s. */
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
   /**
-   * An excluded member may have entries of terms that no other member remembers. Skipping this many
-   * terms keeps them from matching new entries, should it return with its disk.
+   * Another copy of a member's disk may have entries of terms that no member remembers. If a
+   * repeated command admits that copy, skipping this many terms keeps them from matching new
+   * entries.
    */
   private static final long SKIPPED_TERM_COUNT = 1_000_000;
 
   /** See {@code ReplicatedStore.forceRejoin}. */
-  public List<String> forceRejoin(Collection<String> excludedIds) {
+  public List<String> forceRejoin(Collection<String> excludedIds, boolean hasLostCommits) {
     if (!config.memberIds().containsAll(excludedIds)) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
@@ -41,8 +52,14 @@ public record ForcedRejoin(
               .formatted(config.memberId()));
     }
     List<MemberStatus> replies = peers.collectStatusesWithin(_ -> false, STATUS_TIMEOUT);
-    List<MemberStatus> statuses =
-        ClusterPoll.create(localStatus.get(), replies, excludedIds).listMembers();
+    MemberStatus local = localStatus.get();
+    ClusterIdentity unfinished = findUnfinishedIdentity(local, replies, excludedIds);
+    ClusterPoll poll =
+        ClusterPoll.create(
+            completeChange(local, unfinished),
+            replies.stream().map(reply -> completeChange(reply, unfinished)).toList(),
+            excludedIds);
+    List<MemberStatus> statuses = poll.listMembers();
     List<String> waitingIds =
         statuses.stream()
             .filter(status -> status.phase() != RejoinPhase.JOINED)
@@ -50,7 +67,7 @@ public record ForcedRejoin(
             .sorted()
             .toList();
     List<String> unreachableIds = peers.getMissingIds(statuses);
-    if (waitingIds.isEmpty()) {
+    if (waitingIds.isEmpty() && !hasLostCommits && unfinished == null) {
       if (guard.hasForcedRejoin(excludedIds)) {
         // A retry of a request that took effect.
         return waitingIds;
@@ -75,18 +92,65 @@ public record ForcedRejoin(
             .mapToLong(status -> Math.max(status.term(), status.lastCommit().term()))
             .max()
             .orElseThrow();
-    // An excluded member may be the only one that has the terms of an earlier forced rejoin.
-    long clockTerm = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-    ForceRejoin request =
-        new ForceRejoin(unreachableIds, Math.max(term, clockTerm) + SKIPPED_TERM_COUNT);
+    ClusterIdentity cluster = unfinished != null ? unfinished : poll.createNextIdentity();
     // Joined members record it too, because a retry may reach any member.
-    for (String id : statuses.stream().map(MemberStatus::memberId).toList()) {
-      if (id.equals(config.memberId())) {
-        guard.forceRejoin(request);
+    sendToMembers(statuses, new PrepareRejoin(cluster), guard::prepareRejoin);
+    sendToMembers(
+        statuses,
+        new ForceRejoin(unreachableIds, cluster, term + SKIPPED_TERM_COUNT),
+        guard::forceRejoin);
+    return waitingIds;
+  }
+
+  private <T extends Request<Acknowledgement>> void sendToMembers(
+      List<MemberStatus> statuses, T request, Consumer<T> localHandler) {
+    for (MemberStatus status : statuses) {
+      if (status.memberId().equals(config.memberId())) {
+        localHandler.accept(request);
       } else {
-        Futures.await(peers.send(id, request));
+        Futures.await(peers.send(status.memberId(), request));
       }
     }
-    return waitingIds;
+  }
+
+  /** Returns the identity of a forced rejoin that has reached only some of its members. */
+  private static @Nullable ClusterIdentity findUnfinishedIdentity(
+      MemberStatus local, List<MemberStatus> replies, Collection<String> excludedIds) {
+    List<MemberStatus> statuses =
+        Stream.concat(Stream.of(local), replies.stream())
+            .filter(status -> !excludedIds.contains(status.memberId()))
+            .toList();
+    return statuses.stream()
+        .map(status -> status.identity().cluster())
+        .filter(Objects::nonNull)
+        .filter(cluster -> statuses.stream().anyMatch(status -> hasMissedChange(status, cluster)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean hasMissedChange(MemberStatus status, ClusterIdentity cluster) {
+    ClusterIdentity stored = status.identity().cluster();
+    return stored != null
+        && cluster.isSuccessorOf(stored)
+        && cluster.initialDirectoryIds().contains(status.identity().directoryId());
+  }
+
+  /**
+   * Returns the status that a member would have if the change to {@code cluster} had reached it.
+   */
+  private static MemberStatus completeChange(
+      MemberStatus status, @Nullable ClusterIdentity cluster) {
+    if (cluster == null || !hasMissedChange(status, cluster)) {
+      return status;
+    }
+    return new MemberStatus(
+        status.memberId(),
+        status.term(),
+        status.lastEntry(),
+        status.lastCommit(),
+        new DirectoryIdentity(status.identity().directoryId(), cluster),
+        status.phase(),
+        status.diskState(),
+        status.update());
   }
 }

@@ -1,5 +1,6 @@
 package dev.keymine.raft.peer;
 
+import dev.keymine.raft.model.ClusterIdentity;
 import dev.keymine.raft.model.DirectoryIdentity;
 import dev.keymine.raft.model.DiskState;
 import dev.keymine.raft.model.FileReference;
@@ -54,11 +55,16 @@ public final class MemberMessages {
       DiskState diskState,
       IncarnationUpdate update) {}
 
+  /** Tells the receiver not to stop while the members change to {@code cluster} one by one. */
+  public record PrepareRejoin(ClusterIdentity cluster)
+      implements Request<Acknowledgement>, CoordinatorOnly {}
+
   /**
    * An operator's decision that the receiver rejoins without hearing from {@code excludedIds}, and
-   * whatever the number of damaged disks. It votes only above {@code minimumTerm}.
+   * whatever the number of damaged disks. It changes to {@code cluster}, and votes only above
+   * {@code minimumTerm}.
    */
-  public record ForceRejoin(List<String> excludedIds, long minimumTerm)
+  public record ForceRejoin(List<String> excludedIds, ClusterIdentity cluster, long minimumTerm)
       implements Request<Acknowledgement>, CoordinatorOnly {}
 
   /** The Raft RPCs. */

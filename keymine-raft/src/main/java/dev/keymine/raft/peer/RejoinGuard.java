@@ -2,6 +2,7 @@ package dev.keymine.raft.peer;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.raft.disk.DurableFiles;
 import dev.keymine.raft.disk.StateDirectory;
 import dev.keymine.raft.model.ClusterIdentity;
 import dev.keymine.raft.model.LogPosition;
@@ -9,6 +10,7 @@ import dev.keymine.raft.model.RejoinWait;
 import dev.keymine.raft.model.StoreConfig;
 import dev.keymine.raft.peer.MemberMessages.ForceRejoin;
 import dev.keymine.raft.peer.MemberMessages.MemberStatus;
+import dev.keymine.raft.peer.MemberMessages.PrepareRejoin;
 import dev.keymine.raft.peer.MemberMessages.RejoinPhase;
 import java.io.IOException;
 import java.time.Duration;
@@ -55,7 +57,6 @@ public final class RejoinGuard {
   private final StateDirectory directory;
   private final Consumer<KeymineException> failureListener;
 
-  // Written by the one thread that calls updateFence and markJoined.
   private volatile @Nullable Fence fence;
   private volatile boolean joined;
   private volatile @Nullable RejoinWait currentWait;
@@ -63,6 +64,7 @@ public final class RejoinGuard {
 
   private final long startNanos = System.nanoTime();
   private volatile @Nullable ForceRejoin forcedRejoin;
+  private volatile @Nullable ClusterIdentity preparedCluster;
 
   public RejoinGuard(
       StoreConfig config,
@@ -89,8 +91,23 @@ public final class RejoinGuard {
     return fence == null ? currentWait : null;
   }
 
-  /** Applies {@code request} to the remaining polls of this process. */
-  public void forceRejoin(ForceRejoin request) {
+  public void prepareRejoin(PrepareRejoin request) {
+    preparedCluster = request.cluster();
+  }
+
+  /**
+   * Stores the new identity, and applies {@code request} to the remaining polls of this process.
+   */
+  public synchronized void forceRejoin(ForceRejoin request) {
+    try {
+      directory.joinCluster(request.cluster());
+    } catch (IOException e) {
+      throw DurableFiles.classifyFailure(config.directory(), e);
+    }
+    Fence current = fence;
+    if (current != null) {
+      fence = new Fence(Math.max(current.term(), request.minimumTerm()), current.lastEntry());
+    }
     LOGGER.warning(
         "An operator accepted data loss: coordinator %s continues without %s"
             .formatted(config.memberId(), request.excludedIds()));
@@ -133,7 +150,7 @@ public final class RejoinGuard {
                 replies -> hasJoinedQuorum(ClusterPoll.create(local, replies, excludedIds)),
                 STATUS_TIMEOUT),
             excludedIds);
-    poll.findForeignMajority(config.getQuorumSize()).ifPresent(this::refuseDirectory);
+    requireNoForeignMajority(poll);
     RejoinWait wait = findReasonToWait(poll, forced);
     if (wait == null && poll.cluster() == null) {
       wait = findWaitForIdentity(poll, excludedIds);
@@ -147,7 +164,17 @@ public final class RejoinGuard {
       // A member restarted during the poll, and may have forgotten that this one did.
       return;
     }
-    if (local.identity().cluster() == null) {
+    setFence(poll, forced);
+  }
+
+  private synchronized void setFence(ClusterPoll poll, @Nullable ForceRejoin forced)
+      throws IOException {
+    if (!poll.local().identity().equals(directory.getIdentity())
+        || !Objects.equals(forced, forcedRejoin)) {
+      // A forced rejoin has overtaken the poll.
+      return;
+    }
+    if (poll.local().identity().cluster() == null) {
       directory.joinCluster(Objects.requireNonNullElseGet(poll.cluster(), poll::createIdentity));
     }
     List<MemberStatus> statuses = poll.peers();
@@ -171,12 +198,26 @@ public final class RejoinGuard {
     joined = true;
   }
 
+  /** Stops a joined member that the others have left, as by a restore or a forced rejoin. */
+  public void verifyCluster(MemberStatus local) {
+    requireNoForeignMajority(
+        ClusterPoll.create(local, peers.collectStatuses(_ -> false, STATUS_TIMEOUT), List.of()));
+  }
+
+  private void requireNoForeignMajority(ClusterPoll poll) {
+    ClusterIdentity prepared = preparedCluster;
+    poll.findForeignMajority(config.getQuorumSize())
+        .filter(
+            other -> prepared == null || !(prepared.equals(other) || prepared.isSuccessorOf(other)))
+        .ifPresent(this::refuseDirectory);
+  }
+
   private void refuseDirectory(ClusterIdentity majorityCluster) {
     KeymineException failure =
         new KeymineException(
             ErrorCode.CONFLICT,
             ("Directory %s holds the state of another cluster than a majority of the coordinators"
-                    + " (cluster %s), such as a copy from before a restore or from before the cluster had an id."
+                    + " (cluster %s), such as a copy from before a restore, a forced rejoin or the creation of the id."
                     + " Start coordinator %s with an empty state directory, except for its subdirectory 'files',"
                     + " which may have the last copy of a result")
                 .formatted(config.directory(), majorityCluster.id(), config.memberId()));

@@ -12,8 +12,8 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops a member that has committed entries which the cluster has since lost, as after a forced
- * rejoin. Ratis would replace them in the log and keep their effects in the state.
+ * Stops a member that has committed entries which the cluster has since lost, as when a majority
+ * returns on old disks. Ratis would replace them in the log and keep their effects in the state.
  */
 public record DivergenceCheck(RaftMember member, Consumer<KeymineException> failureListener) {
   void requireMatchingCommits(AppendEntriesRequestProto request) {

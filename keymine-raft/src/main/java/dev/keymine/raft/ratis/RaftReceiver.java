@@ -12,6 +12,7 @@ import dev.keymine.raft.peer.MemberMessages.ForceRejoin;
 import dev.keymine.raft.peer.MemberMessages.GetStatus;
 import dev.keymine.raft.peer.MemberMessages.IncarnationCursor;
 import dev.keymine.raft.peer.MemberMessages.MemberStatus;
+import dev.keymine.raft.peer.MemberMessages.PrepareRejoin;
 import dev.keymine.raft.peer.MemberMessages.RaftCall;
 import dev.keymine.raft.peer.MemberMessages.RaftReply;
 import dev.keymine.raft.peer.MemberMessages.RejoinPhase;
@@ -75,9 +76,15 @@ public final class RaftReceiver {
   public void registerHandlers(RequestRouter router) {
     router.register(GetStatus.class, this::getStatus);
     router.register(
+        PrepareRejoin.class,
+        request -> {
+          guard.prepareRejoin(request);
+          return Acknowledgement.INSTANCE;
+        });
+    router.register(
         ForceRejoin.class,
         request -> {
-          guard.forceRejoin(request);
+          Futures.await(CompletableFuture.runAsync(() -> guard.forceRejoin(request), executor));
           return Acknowledgement.INSTANCE;
         });
     router.register(

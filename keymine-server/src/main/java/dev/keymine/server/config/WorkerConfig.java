@@ -45,7 +45,16 @@ public record WorkerConfig(
 
   /** Returns a sibling of the cache directory: unlike the cache, uploads cannot be recomputed. */
   public Path getUploadDirectory() {
+    return resolveCacheSibling("-uploads");
+  }
+
+  /** Returns a sibling of the cache directory, which an upgrade empties. */
+  public Path getWatermarkFile() {
+    return resolveCacheSibling(".watermark");
+  }
+
+  private Path resolveCacheSibling(String suffix) {
     Path cacheDirectory = engine.cacheDirectory().toAbsolutePath();
-    return cacheDirectory.resolveSibling(cacheDirectory.getFileName() + "-uploads");
+    return cacheDirectory.resolveSibling(cacheDirectory.getFileName() + suffix);
   }
 }

@@ -11,7 +11,6 @@ import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.MembershipDelta;
 import dev.keymine.server.protocol.MembershipVersion;
-import dev.keymine.server.protocol.StateVersion;
 import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.JobRecord;
@@ -47,6 +46,9 @@ public final class WorkerDirectory {
 
   /** A worker that answers this many probes in a row, but sends no heartbeat, is dead too. */
   private static final int MAX_PROBE_COUNT = 20;
+
+  /** So many workers hear of each commit at once, and the others with their next heartbeat. */
+  private static final int PROMPT_WATERMARK_COUNT = 3;
 
   private static final System.Logger LOGGER = System.getLogger(WorkerDirectory.class.getName());
 
@@ -94,7 +96,7 @@ public final class WorkerDirectory {
   private Set<String> drainingIds = Set.of();
 
   @GuardedBy("this")
-  private StateVersion stateVersion;
+  private long commandCount;
 
   @GuardedBy("this")
   private long sequence;
@@ -108,16 +110,10 @@ public final class WorkerDirectory {
   /**
    * Creates a directory in which the {@code registered} workers are unknown.
    *
-   * @param clusterId and {@code term} identify this leadership to the workers
    * @param probe blocks, and returns whether that very process answers
    */
   public WorkerDirectory(
-      String clusterId,
-      long term,
-      List<WorkerRecord> registered,
-      Predicate<WorkerRegistration> probe,
-      Runnable changeListener) {
-    stateVersion = new StateVersion(clusterId, term, 0);
+      List<WorkerRecord> registered, Predicate<WorkerRegistration> probe, Runnable changeListener) {
     this.probe = probe;
     this.changeListener = changeListener;
     for (WorkerRecord worker : registered) {
@@ -152,7 +148,7 @@ public final class WorkerDirectory {
       MembershipVersion known = heartbeat.membershipVersion();
       Set<String> activeIds = activeJobIds;
       return new Heartbeat.Reply(
-          stateVersion,
+          /* watermark= */ null,
           assignmentsByIncarnation.getOrDefault(session.registration.incarnation(), List.of()),
           known == null || known.equals(getVersion()) ? null : getChanges(known),
           heartbeat.checkpointJobIds().stream().filter(id -> !activeIds.contains(id)).toList());
@@ -167,8 +163,13 @@ public final class WorkerDirectory {
   /** Sets the drivers that each process must run, and wakes those whose set has changed. */
   public synchronized void publishAssignments(ClusterState.ActiveJobs active) {
     Map<String, List<DriverId>> previous = assignmentsByIncarnation;
-    stateVersion =
-        new StateVersion(stateVersion.clusterId(), stateVersion.term(), active.version());
+    if (commandCount != active.version()) {
+      commandCount = active.version();
+      sessions.values().stream()
+          .filter(session -> session.liveness == Liveness.ALIVE)
+          .limit(PROMPT_WATERMARK_COUNT)
+          .forEach(session -> session.replySignal.notifyWaiter());
+    }
     activeJobIds = active.jobs().stream().map(JobRecord::getId).collect(Collectors.toSet());
     assignmentsByIncarnation =
         active.jobs().stream()

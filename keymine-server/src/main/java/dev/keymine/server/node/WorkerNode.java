@@ -19,6 +19,7 @@ import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.rpc.socket.SocketTransport;
 import dev.keymine.server.config.WorkerConfig;
 import dev.keymine.server.protocol.ExplainItem;
+import dev.keymine.server.protocol.FetchWatermark;
 import dev.keymine.server.protocol.IdentifyWorker;
 import dev.keymine.server.protocol.ReadResultChunk;
 import dev.keymine.server.protocol.WorkerRegistration;
@@ -30,6 +31,7 @@ import dev.keymine.server.worker.LeaderClient;
 import dev.keymine.server.worker.MembershipCache;
 import dev.keymine.server.worker.PeerConnector;
 import dev.keymine.server.worker.UploadStore;
+import dev.keymine.server.worker.WatermarkFile;
 import dev.keymine.server.worker.WorkerAgent;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import java.io.IOException;
@@ -152,12 +154,16 @@ public final class WorkerNode implements AutoCloseable {
                 runDriver(() -> ComputedResult.runJob(context, specification, listener, runner)),
             leader,
             membership);
+    WatermarkFile watermarkFile =
+        lifetime.addResource(new WatermarkFile(config.getWatermarkFile()));
     RequestRouter router = new RequestRouter();
     router.setFailureListener(
         failure -> checkDiskAfterFailure(failure, System.nanoTime() - DISK_FAULT_WINDOW.toNanos()));
     engine.registerHandlers(router);
     uploads.registerHandlers(router);
     router.register(IdentifyWorker.class, _ -> registration.join());
+    router.register(
+        FetchWatermark.class, _ -> new FetchWatermark.Reply(watermarkFile.findWatermark()));
     router.register(ReadResultChunk.class, driverHost::readResultChunk);
     router.register(ExplainItem.class, request -> explainItem(context, membership, request));
     SocketTransport sockets =
@@ -202,6 +208,7 @@ public final class WorkerNode implements AutoCloseable {
             leader,
             membership,
             driverHost,
+            watermarkFile,
             reconciler,
             engine.getCheckpoints(),
             engine::listSegments,

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param membershipVersion null while the worker has not needed the address of another worker
  * @param checkpointJobIds the jobs of which the worker holds a checkpoint
  * @param segments the copies on which a job can start although a shard's workers are dead
+ * @param watermark null if no leader has answered this worker, or its watermark file was lost
  */
 public record Heartbeat(
     WorkerRegistration registration,
@@ -25,7 +26,8 @@ public record Heartbeat(
     List<Driver> drivers,
     List<String> checkpointJobIds,
     List<StoredSplits> segments,
-    WorkerReport report)
+    WorkerReport report,
+    @Nullable Watermark watermark)
     implements Request<Heartbeat.Reply> {
   /** A driver that the worker has started. */
   public record Driver(DriverId id, @Nullable JobProgress progress) {}
@@ -33,12 +35,17 @@ public record Heartbeat(
   /**
    * The complete set of drivers that the worker must run.
    *
-   * @param stateVersion orders the replies of different leaders
+   * @param watermark replaces the worker's, unless it is null. Only a leader whose state includes
+   *     the worker's watermark replies, so no reply is older than an earlier one
    * @param finishedJobIds those of {@code checkpointJobIds} that are final or deleted
    */
   public record Reply(
-      StateVersion stateVersion,
+      @Nullable Watermark watermark,
       List<DriverId> assignments,
       @Nullable MembershipDelta membership,
-      List<String> finishedJobIds) {}
+      List<String> finishedJobIds) {
+    public Reply withWatermark(@Nullable Watermark next) {
+      return new Reply(next, assignments, membership, finishedJobIds);
+    }
+  }
 }

@@ -1,6 +1,5 @@
 package dev.keymine.server.service;
 
-import dev.keymine.api.JobState;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Signal;
@@ -9,7 +8,7 @@ import dev.keymine.raft.ReplicatedStore;
 import dev.keymine.raft.model.Leadership;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
-import dev.keymine.server.protocol.ConfirmDrivers;
+import dev.keymine.server.membership.WatermarkCheck;
 import dev.keymine.server.protocol.ConfirmLeader;
 import dev.keymine.server.protocol.DeliverResult;
 import dev.keymine.server.protocol.DescribeCoordinator;
@@ -21,8 +20,8 @@ import dev.keymine.server.protocol.ReportFailure;
 import dev.keymine.server.protocol.StoredUpload;
 import dev.keymine.server.scheduler.WorkerRequests;
 import dev.keymine.server.state.ClusterState;
-import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.StateQuota;
+import dev.keymine.server.state.TermHistory;
 import dev.keymine.server.state.TermLog;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -42,6 +41,8 @@ public final class LeaderLoop implements AutoCloseable {
   private final Signal changeSignal;
   private final long heapBytes;
   private final Thread thread;
+  private final long startNanos = System.nanoTime();
+  private volatile @Nullable WatermarkCheck watermarkCheck;
   private volatile @Nullable LeaderTerm term;
   private volatile boolean closed;
 
@@ -62,27 +63,47 @@ public final class LeaderLoop implements AutoCloseable {
 
   /** Registers the handlers of workers' requests, and starts the thread. */
   public void start(RequestRouter router) {
-    router.register(ConfirmLeader.class, _ -> new ConfirmLeader.Reply(getTerm().log().term()));
+    router.register(
+        ConfirmLeader.class, _ -> new ConfirmLeader.Reply(getWatermarkCheck().getLog().term()));
     router.register(
         DescribeCoordinator.class,
         _ -> new DescribeCoordinator.Reply(Version.CURRENT, store.isJoined()));
-    router.register(Heartbeat.class, request -> getRequests().handleHeartbeat(request));
+    router.register(Heartbeat.class, this::handleHeartbeat);
     router.register(
         FetchMembership.class, request -> getTerm().directory().getChanges(request.knownVersion()));
     router.register(FetchSpecification.class, request -> getRequests().fetchSpecification(request));
     router.register(DeliverResult.class, request -> getRequests().deliverResult(request));
     router.register(ReportFailure.class, request -> getRequests().reportFailure(request));
-    router.register(ConfirmDrivers.class, this::confirmDrivers);
     router.register(FindDeletedSnapshots.class, this::findDeletedSnapshots);
     thread.start();
   }
 
-  /** Returns null unless this coordinator is the leader and has started its term. */
+  /** Returns null unless this coordinator is the leader, has started its term, and may serve. */
   @Nullable LeaderTerm findTerm() {
     LeaderTerm current = term;
-    Leadership leadership = store.getLeadership();
-    return current != null && leadership.isLeader() && leadership.term() == current.log().term()
+    WatermarkCheck check = findWatermarkCheck();
+    return current != null
+            && check != null
+            && check.getLog().equals(current.log())
+            && !check.isRolledBack()
         ? current
+        : null;
+  }
+
+  /** Returns the loss for which this coordinator, as the leader, refuses requests. */
+  TermHistory.@Nullable Loss findLoss() {
+    WatermarkCheck check = findWatermarkCheck();
+    return check == null ? null : check.findLoss();
+  }
+
+  private @Nullable WatermarkCheck findWatermarkCheck() {
+    WatermarkCheck check = watermarkCheck;
+    Leadership leadership = store.getLeadership();
+    return check != null
+            && leadership.isLeader()
+            && leadership.term() == check.getLog().term()
+            && check.isOfCurrentEpoch()
+        ? check
         : null;
   }
 
@@ -95,7 +116,9 @@ public final class LeaderLoop implements AutoCloseable {
   private LeaderTerm getTerm() {
     LeaderTerm current = findTerm();
     if (current == null) {
-      throw new KeymineException(ErrorCode.UNAVAILABLE, "This coordinator is not the leader");
+      throw findLoss() instanceof TermHistory.Loss loss
+          ? new KeymineException(ErrorCode.UNAVAILABLE, loss.formatReason())
+          : createNotLeaderFailure();
     }
     return current;
   }
@@ -104,14 +127,25 @@ public final class LeaderLoop implements AutoCloseable {
     return getTerm().workerRequests();
   }
 
-  private ConfirmDrivers.Reply confirmDrivers(ConfirmDrivers request) {
-    getTerm().log().awaitReadBarrier();
-    return new ConfirmDrivers.Reply(
-        state.getActiveJobs().jobs().stream()
-            .filter(job -> job.state() == JobState.RUNNING)
-            .filter(job -> job.getPlacement().incarnation().equals(request.incarnation()))
-            .map(JobRecord::getDriverId)
-            .toList());
+  private WatermarkCheck getWatermarkCheck() {
+    WatermarkCheck check = findWatermarkCheck();
+    if (check == null) {
+      throw createNotLeaderFailure();
+    }
+    return check;
+  }
+
+  private static KeymineException createNotLeaderFailure() {
+    return new KeymineException(ErrorCode.UNAVAILABLE, "This coordinator is not the leader");
+  }
+
+  /** A watermark is verified even while this leader does not serve. */
+  private Heartbeat.Reply handleHeartbeat(Heartbeat heartbeat) {
+    WatermarkCheck check = getWatermarkCheck();
+    check.verifyWatermark(heartbeat.registration().getWorkerId(), heartbeat.watermark());
+    return getRequests()
+        .handleHeartbeat(heartbeat)
+        .withWatermark(check.createWatermark(heartbeat.watermark()));
   }
 
   /** Pending uploads are excluded first, because an upload is stored before it stops pending. */
@@ -154,14 +188,21 @@ public final class LeaderLoop implements AutoCloseable {
   }
 
   private @Nullable LeaderTerm followLeadership() {
-    if (findTerm() == null) {
-      endTerm();
-      Leadership leadership = store.getLeadership();
-      if (leadership.isLeader()) {
-        TermLog log = new TermLog(store, leadership.term(), new StateQuota(state, heapBytes));
-        term = LeaderTerm.start(state, log, transport, changeSignal::notifyWaiter);
-        LOGGER.log(Level.INFO, "Scheduling as the leader of term " + leadership.term());
-      }
+    if (findTerm() != null) {
+      return term;
+    }
+    endTerm();
+    WatermarkCheck check = findWatermarkCheck();
+    Leadership leadership = store.getLeadership();
+    if (check == null && leadership.isLeader()) {
+      TermLog log = new TermLog(store, leadership.term(), new StateQuota(state, heapBytes));
+      check = new WatermarkCheck(state, log, startNanos, changeSignal::notifyWaiter);
+      watermarkCheck = check;
+      check.fetchWatermarks(transport);
+    }
+    if (check != null && !check.isWaiting() && !check.isRolledBack()) {
+      term = LeaderTerm.start(state, check.getLog(), transport, changeSignal::notifyWaiter);
+      LOGGER.log(Level.INFO, "Scheduling as the leader of term " + leadership.term());
     }
     return term;
   }

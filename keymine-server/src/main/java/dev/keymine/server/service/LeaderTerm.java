@@ -30,8 +30,6 @@ record LeaderTerm(
     migrateState(state, log);
     WorkerDirectory directory =
         new WorkerDirectory(
-            log.store().getClusterId(),
-            log.term(),
             state.listWorkers(),
             worker -> WorkerRequests.probeWorker(transport, worker),
             changeListener);

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * What one coordinator knows of itself.
  *
  * @param ready whether it knows a leader, so that a request is served or redirected
- * @param rejoinWait why it takes no part in elections, or null if it does
+ * @param rejoinWait why it takes no part in elections or the cluster refuses requests; otherwise
+ *     null
  */
 public record NodeStatus(
     String id,

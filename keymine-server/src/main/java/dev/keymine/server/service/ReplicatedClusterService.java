@@ -22,11 +22,13 @@ import dev.keymine.raft.ReplicatedStore;
 import dev.keymine.raft.model.ContentWriter;
 import dev.keymine.raft.model.FileContent;
 import dev.keymine.raft.model.FileReference;
+import dev.keymine.raft.model.RejoinWait;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.auth.SnapshotAccess;
 import dev.keymine.server.auth.UserIds;
 import dev.keymine.server.config.CoordinatorConfig;
+import dev.keymine.server.membership.WatermarkCheck;
 import dev.keymine.server.scheduler.JobViews;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
@@ -34,6 +36,7 @@ import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.StoredResult;
+import dev.keymine.server.state.TermHistory;
 import dev.keymine.server.state.TermLog;
 import java.io.InputStream;
 import java.lang.System.Logger.Level;
@@ -81,7 +84,7 @@ public final class ReplicatedClusterService implements ClusterService {
   public User authenticate(String token) {
     // The token of the built-in user cannot be revoked, so it needs no current state.
     if (isAdminToken(token)) {
-      var _ = getTerm();
+      var _ = getTermForRestore();
     } else {
       awaitCurrentState();
     }
@@ -437,21 +440,22 @@ public final class ReplicatedClusterService implements ClusterService {
   @Override
   public boolean checkRestore(User caller, String backupId) {
     Permissions.checkAdmin(caller);
-    awaitCurrentState();
+    awaitStateForRestore();
     return state.checkRestore(backupId);
   }
 
   @Override
   public void restoreBackup(User caller, InputStream content) {
     Permissions.checkAdmin(caller);
-    awaitCurrentState().backups().restoreBackup(content);
+    awaitStateForRestore().backups().restoreBackup(content);
     LeaderTerm.migrateState(state, getTerm().log());
     LOGGER.log(Level.INFO, "backup restored by " + caller.name());
   }
 
   @Override
   public NodeStatus getNodeStatus() {
-    boolean leader = leaderLoop.findTerm() != null;
+    TermHistory.Loss loss = findLoss();
+    boolean leader = leaderLoop.findLoss() != null || leaderLoop.findTerm() != null;
     // A browser that is redirected to a paused leader waits for minutes.
     String leaderId = store.isLeaderSilent() ? null : store.getLeadership().leaderId();
     // A leader that has not started its term yet is not named, or clients would loop on it.
@@ -464,9 +468,9 @@ public final class ReplicatedClusterService implements ClusterService {
     return new NodeStatus(
         config.getId(),
         leader,
-        store.isJoined() && leaderUrl != null,
+        store.isJoined() && leaderUrl != null && loss == null,
         leaderUrl,
-        store.findRejoinWait());
+        loss == null ? store.findRejoinWait() : new RejoinWait(List.of(), loss.formatReason()));
   }
 
   @Override
@@ -476,7 +480,14 @@ public final class ReplicatedClusterService implements ClusterService {
       throw new KeymineException(
           ErrorCode.PERMISSION_DENIED, "Only the built-in user 'admin' may force a rejoin");
     }
-    return store.forceRejoin(excludedIds);
+    return store.forceRejoin(excludedIds, findLoss() != null);
+  }
+
+  /** A follower knows the loss once it has caught up. */
+  private TermHistory.@Nullable Loss findLoss() {
+    return store.isJoined()
+        ? WatermarkCheck.findLoss(state, store.getClusterIdentity())
+        : leaderLoop.findLoss();
   }
 
   @Override
@@ -557,17 +568,36 @@ public final class ReplicatedClusterService implements ClusterService {
     return term.jobViews().createView(state.readJobs(jobs -> jobs.getJob(jobId)), caller);
   }
 
+  private void requireNoLoss() {
+    if (leaderLoop.findLoss() instanceof TermHistory.Loss loss) {
+      throw new KeymineException(ErrorCode.CONFLICT, loss.formatReason());
+    }
+  }
+
   private LeaderTerm getTerm() {
+    requireNoLoss();
+    return getTermForRestore();
+  }
+
+  private LeaderTerm awaitStateForRestore() {
+    LeaderTerm term = getTermForRestore();
+    term.log().awaitReadBarrier();
+    return term;
+  }
+
+  /** Also succeeds while the state is empty and the workers have served an earlier cluster. */
+  private LeaderTerm getTermForRestore() {
     LeaderTerm term = leaderLoop.findTerm();
     if (term == null) {
+      requireNoLoss();
       throw new LeaderRedirectException(getNodeStatus());
     }
     return term;
   }
 
   private LeaderTerm awaitCurrentState() {
-    LeaderTerm term = getTerm();
-    term.log().awaitReadBarrier();
+    LeaderTerm term = awaitStateForRestore();
+    requireNoLoss();
     return term;
   }
 }

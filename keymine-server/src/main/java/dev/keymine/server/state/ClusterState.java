@@ -55,6 +55,7 @@ public final class ClusterState implements ReplicatedState {
   private JobTable jobs = new JobTable();
   private SeriesTable series = new SeriesTable();
   private long version;
+  private TermHistory termHistory = TermHistory.EMPTY;
 
   private final AuditLog auditLog = new AuditLog();
 
@@ -81,6 +82,7 @@ public final class ClusterState implements ReplicatedState {
       image =
           new StateImage(
               version,
+              termHistory,
               listWorkers(),
               users.listRecords(),
               snapshots.listRecords(),
@@ -103,6 +105,7 @@ public final class ClusterState implements ReplicatedState {
     StateImage image = StateCodec.readValue(input, StateImage.class);
     synchronized (this) {
       version = image.version();
+      termHistory = Objects.requireNonNullElse(image.termHistory(), TermHistory.EMPTY);
       declaredWorkerCount = image.declaredWorkerCount();
       sizeUnconfirmed = Objects.requireNonNullElse(image.sizeUnconfirmed(), false);
       workers.replaceRecords(image.workers());
@@ -148,6 +151,19 @@ public final class ClusterState implements ReplicatedState {
   /** Applies a {@code query} that does not change the table. */
   public synchronized <T extends @Nullable Object> T readJobs(Function<JobTable, T> query) {
     return query.apply(jobs);
+  }
+
+  public synchronized TermHistory getTermHistory() {
+    return termHistory;
+  }
+
+  public synchronized long getCommandCount() {
+    return version;
+  }
+
+  /** Returns whether the state has no user, snapshot or job, and no restore has begun. */
+  public synchronized boolean isUnused() {
+    return restore == null && isEmpty();
   }
 
   public synchronized ActiveJobs getActiveJobs() {
@@ -412,6 +428,9 @@ public final class ClusterState implements ReplicatedState {
   @GuardedBy("this")
   private String changeState(Command command) {
     switch (command) {
+      case Command.StartTerm(var epoch, var termId) ->
+          termHistory = termHistory.addTerm(new TermHistory.Term(epoch, termId, version));
+      case Command.RecordLoss(var loss) -> termHistory = new TermHistory(termHistory.terms(), loss);
       case Command.RegisterWorker(var registration) -> workers.registerWorker(registration);
       case Command.SetWorkerDraining(var workerId, var draining) ->
           workers.setDraining(workerId, draining);

@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Command {
+  /** The first command of each leader. See {@link TermHistory}. */
+  record StartTerm(String epoch, String termId) implements Command {}
+
+  record RecordLoss(TermHistory.Loss loss) implements Command {}
+
   record RegisterWorker(WorkerRegistration registration) implements Command {}
 
   record SetWorkerDraining(String workerId, boolean draining) implements Command {}

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The content of a Raft snapshot of {@link ClusterState}. */
 record StateImage(
     long version,
+    @Nullable TermHistory termHistory,
     List<WorkerRecord> workers,
     List<UserRecord> users,
     List<SnapshotRecord> snapshots,

@@ -16,7 +16,6 @@ import dev.keymine.server.protocol.FetchSpecification;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.ReadResultChunk;
 import dev.keymine.server.protocol.ReportFailure;
-import dev.keymine.server.protocol.StateVersion;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -31,7 +30,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the drivers that the leader assigns to this worker, and delivers their outcomes. */
@@ -62,33 +60,22 @@ public final class DriverHost implements AutoCloseable {
   }
 
   /** Stops the drivers that {@code assignments} lacks, and starts those that are new. */
-  synchronized void applyAssignments(List<DriverId> assignments, StateVersion stateVersion) {
-    // A deposed leader does not know the drivers that its successor has assigned.
-    stopDrivers(
-        driver -> !assignments.contains(driver.id) && !stateVersion.precedes(driver.stateVersion));
+  synchronized void applyAssignments(List<DriverId> assignments) {
+    stopUnassignedDrivers(assignments);
     for (DriverId id : assignments) {
       if (!drivers.containsKey(id)) {
-        Driver driver = new Driver(id, stateVersion, stoppingThreads);
+        Driver driver = new Driver(id, stoppingThreads);
         drivers.put(id, driver);
         driver.thread.start();
       }
     }
   }
 
-  synchronized boolean hasUnassignedDriver(List<DriverId> assignments) {
-    return !assignments.containsAll(drivers.keySet());
-  }
-
-  /** Stops the drivers that {@code assignments} lacks, whichever state has assigned them. */
-  void retainDrivers(List<DriverId> assignments) {
-    stopDrivers(driver -> !assignments.contains(driver.id));
-  }
-
-  private synchronized void stopDrivers(Predicate<Driver> isWithdrawn) {
+  private synchronized void stopUnassignedDrivers(List<DriverId> assignments) {
     List<Thread> stopping = new ArrayList<>(stoppingThreads);
     stopping.removeIf(thread -> !thread.isAlive());
     for (Driver driver : List.copyOf(drivers.values())) {
-      if (isWithdrawn.test(driver)) {
+      if (!assignments.contains(driver.id)) {
         drivers.remove(driver.id);
         driver.withdrawn = true;
         driver.thread.interrupt();
@@ -118,7 +105,7 @@ public final class DriverHost implements AutoCloseable {
 
   @Override
   public void close() {
-    retainDrivers(List.of());
+    applyAssignments(List.of());
   }
 
   /** A result file that the leader may be fetching. */
@@ -128,7 +115,6 @@ public final class DriverHost implements AutoCloseable {
 
   private final class Driver implements JobListener {
     final DriverId id;
-    final StateVersion stateVersion;
     final Thread thread;
     volatile boolean withdrawn;
     volatile @Nullable JobProgress progress;
@@ -139,9 +125,8 @@ public final class DriverHost implements AutoCloseable {
     /** At most the latest one. */
     private final BlockingQueue<JobOutcome> interimOutcomes = new LinkedBlockingQueue<>();
 
-    Driver(DriverId id, StateVersion stateVersion, List<Thread> predecessors) {
+    Driver(DriverId id, List<Thread> predecessors) {
       this.id = id;
-      this.stateVersion = stateVersion;
       this.thread =
           Thread.ofVirtual().name("driver-" + id.jobId()).unstarted(() -> run(predecessors));
     }

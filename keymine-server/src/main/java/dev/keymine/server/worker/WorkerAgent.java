@@ -6,7 +6,6 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.engine.search.CheckpointStore;
-import dev.keymine.server.protocol.ConfirmDrivers;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.WorkerRegistration;
 import java.lang.System.Logger.Level;
@@ -21,6 +20,7 @@ public record WorkerAgent(
     LeaderClient leader,
     MembershipCache membership,
     DriverHost driverHost,
+    WatermarkFile watermarkFile,
     CacheReconciler reconciler,
     CheckpointStore checkpoints,
     Supplier<List<StoredSplits>> segments,
@@ -47,16 +47,15 @@ public record WorkerAgent(
                     new WorkerReport(
                         Version.CURRENT,
                         cacheDirectory.toFile().getUsableSpace(),
-                        cacheDirectory.toFile().getTotalSpace())));
+                        cacheDirectory.toFile().getTotalSpace()),
+                    watermarkFile.findWatermark()));
         if (reply.membership() != null) {
           membership.applyChanges(reply.membership());
         }
-        driverHost.applyAssignments(reply.assignments(), reply.stateVersion());
-        if (driverHost.hasUnassignedDriver(reply.assignments())) {
-          // The leader's state is older than that of the assignment: it is deposed, or restored.
-          driverHost.retainDrivers(
-              leader.call(new ConfirmDrivers(registration.incarnation())).assignments());
+        if (reply.watermark() != null) {
+          watermarkFile.setWatermark(reply.watermark());
         }
+        driverHost.applyAssignments(reply.assignments());
         reply.finishedJobIds().forEach(checkpoints::remove);
         if (!replyReceived) {
           LOGGER.log(Level.INFO, "worker=" + registration.getWorkerId() + " reached the leader");

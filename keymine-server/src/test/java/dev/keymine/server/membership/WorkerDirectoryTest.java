@@ -34,7 +34,7 @@ class WorkerDirectoryTest {
 
   @Test
   void sendsOnlyTheChangesAndOnlyToWorkersThatNeedThem() {
-    WorkerDirectory directory = new WorkerDirectory("cluster", 1, List.of(), _ -> true, () -> {});
+    WorkerDirectory directory = new WorkerDirectory(List.of(), _ -> true, () -> {});
     assertThat(sendHeartbeat(directory, 0, null).membership()).isNull();
     MembershipDelta first = sendHeartbeat(directory, 1, MembershipVersion.NONE).membership();
     assertThat(first.entries()).hasSize(2);
@@ -52,8 +52,6 @@ class WorkerDirectoryTest {
     AtomicInteger slowProbeCount = new AtomicInteger();
     WorkerDirectory directory =
         new WorkerDirectory(
-            "cluster",
-            1,
             registered,
             worker -> worker.equals(createWorker(1)) && slowProbeCount.incrementAndGet() > 0,
             () -> {});
@@ -72,7 +70,8 @@ class WorkerDirectoryTest {
               List.of(),
               List.of(),
               List.of(),
-              Fixtures.WORKER_REPORT));
+              Fixtures.WORKER_REPORT,
+              null));
       directory.checkWorkers();
       return directory.getLiveness("worker-0") == Liveness.DEAD && slowProbeCount.get() > 0;
     });
@@ -86,7 +85,7 @@ class WorkerDirectoryTest {
   @Test
   @ExpectedFailure(bug = "X48", message = "defines IdentifyWorker differently")
   void treatsAWorkerThatRestartedOnAnOldReleaseAsDownAtOnce() {
-    WorkerDirectory directory = new WorkerDirectory("cluster", 1, List.of(), _ -> false, () -> {});
+    WorkerDirectory directory = new WorkerDirectory(List.of(), _ -> false, () -> {});
     sendHeartbeat(directory, 0, null);
     Transport outdated =
         new Transport() {
@@ -109,7 +108,7 @@ class WorkerDirectoryTest {
     WorkerRegistration worker = createWorker(workerIndex);
     directory.answerHeartbeat(
         new Heartbeat(
-            worker, false, null, 0, List.of(), List.of(), List.of(), Fixtures.WORKER_REPORT));
+            worker, false, null, 0, List.of(), List.of(), List.of(), Fixtures.WORKER_REPORT, null));
     JobSubmission submission =
         JobSubmission.create(
             "j", "ana", null, Fixtures.createSnapshot("t", 1), JobOptions.DEFAULT, 0);
@@ -120,7 +119,15 @@ class WorkerDirectoryTest {
     Heartbeat.Reply reply =
         directory.answerHeartbeat(
             new Heartbeat(
-                worker, true, version, 0, List.of(), List.of(), List.of(), Fixtures.WORKER_REPORT));
+                worker,
+                true,
+                version,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                Fixtures.WORKER_REPORT,
+                null));
     assertThat(reply.assignments()).containsExactly(job.getDriverId());
     return reply;
   }

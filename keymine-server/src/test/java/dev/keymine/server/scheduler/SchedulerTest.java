@@ -47,8 +47,7 @@ class SchedulerTest {
   @TempDir Path stateDirectory;
 
   private final ClusterState state = new ClusterState(() -> {});
-  private final WorkerDirectory directory =
-      new WorkerDirectory("cluster", 1, List.of(), _ -> true, () -> {});
+  private final WorkerDirectory directory = new WorkerDirectory(List.of(), _ -> true, () -> {});
   private ReplicatedStore store;
   private TermLog log;
   private Scheduler scheduler;
@@ -193,7 +192,8 @@ class SchedulerTest {
                     List.of(),
                     List.of(JOB_ID),
                     List.of(),
-                    Fixtures.WORKER_REPORT)))
+                    Fixtures.WORKER_REPORT,
+                    null)))
         .returns(List.of(), Heartbeat.Reply::assignments)
         .returns(List.of(JOB_ID), Heartbeat.Reply::finishedJobIds);
   }
@@ -298,7 +298,7 @@ class SchedulerTest {
     log.submitCommand(new Command.RegisterWorker(next));
     directory.answerHeartbeat(
         new Heartbeat(
-            next, true, null, 0, List.of(), List.of(), List.of(), Fixtures.WORKER_REPORT));
+            next, true, null, 0, List.of(), List.of(), List.of(), Fixtures.WORKER_REPORT, null));
     scheduler.runRound(0);
     scheduler.runRound(0);
   }
@@ -370,6 +370,6 @@ class SchedulerTest {
   private void sendHeartbeat(WorkerRegistration worker, List<Heartbeat.Driver> drivers) {
     directory.answerHeartbeat(
         new Heartbeat(
-            worker, true, null, 0, drivers, List.of(), List.of(), Fixtures.WORKER_REPORT));
+            worker, true, null, 0, drivers, List.of(), List.of(), Fixtures.WORKER_REPORT, null));
   }
 }

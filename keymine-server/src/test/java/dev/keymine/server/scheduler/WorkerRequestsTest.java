@@ -20,8 +20,7 @@ class WorkerRequestsTest {
     ClusterState state = new ClusterState(() -> {});
     state.applyCommand(
         StateCodec.encodeValue(new Command.RegisterWorker(Fixtures.createWorker(0))));
-    WorkerDirectory directory =
-        new WorkerDirectory("cluster", 1, state.listWorkers(), _ -> true, () -> {});
+    WorkerDirectory directory = new WorkerDirectory(state.listWorkers(), _ -> true, () -> {});
     WorkerRequests requests = new WorkerRequests(state, null, null, directory);
 
     String otherSources = Version.CURRENT + "0";
@@ -44,6 +43,7 @@ class WorkerRequestsTest {
         List.of(),
         List.of(),
         List.of(),
-        new WorkerReport(version, 1, 1));
+        new WorkerReport(version, 1, 1),
+        null);
   }
 }

@@ -1,0 +1,240 @@
+package dev.keymine.server;
+
+import static dev.keymine.testsupport.Conditions.pollCondition;
+import static dev.keymine.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.api.cluster.User;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.server.protocol.Watermark;
+import dev.keymine.server.service.ClusterService;
+import dev.keymine.server.worker.WatermarkFile;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Coordinators that return on old or empty disks. The declared size stands for their state. */
+class RollbackTest {
+  private static final String WORKER_ID = "worker-0";
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+  private List<String> coordinatorIds;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void refusesReadsAndWritesUntilForcedRejoin(int coordinatorCount) throws IOException {
+    startWithOldCopy(coordinatorCount, 1);
+
+    replaceDisks("old");
+
+    assertRefusal("rolled back");
+    cluster.listServices().getLast().forceRejoin(User.ADMIN, List.of());
+    waitUntil(() ->
+        cluster.listServices().stream()
+            .allMatch(service -> service.getNodeStatus().rejoinWait() == null));
+    cluster.waitForLiveWorkers(1);
+    assertThat(cluster.getLeader().getClusterSize()).isEqualTo(1);
+  }
+
+  @Test
+  void servesAgainOnCurrentDisks() throws IOException {
+    startWithOldCopy(3, 1);
+    replaceDisks("old");
+    assertRefusal("rolled back");
+
+    replaceDisks("before-old");
+
+    cluster.waitForLiveWorkers(1);
+    assertThat(cluster.getLeader().getClusterSize()).isEqualTo(2);
+  }
+
+  @Test
+  void waitsForWorkerThatRestartsWithCoordinators() throws IOException {
+    startWithOldCopy(1, 1);
+    cluster.stopWorker(WORKER_ID);
+    replaceDisks("old");
+    ClusterService service = cluster.listServices().getFirst();
+    assertThat(pollCondition(() -> service.getNodeStatus().leader(), Duration.ofSeconds(2)))
+        .isFalse();
+
+    cluster.startWorker(WORKER_ID);
+
+    assertRefusal("rolled back");
+  }
+
+  @Test
+  void refusesAfterLogHasOutgrownWatermark() throws IOException {
+    startWithOldCopy(1, 1);
+    cluster.stopWorker(WORKER_ID);
+    replaceDisks("old");
+    for (int i = 0; i < 50; i++) {
+      cluster.getLeader().setClusterSize(User.ADMIN, 3);
+    }
+
+    cluster.startWorker(WORKER_ID);
+
+    waitUntil(() -> cluster.getLeader().getNodeStatus().rejoinWait() != null);
+    assertRefusal("rolled back");
+  }
+
+  @Test
+  void keepsRefusingWithoutTheWorker() throws IOException {
+    startWithOldCopy(1, 1);
+    replaceDisks("old");
+    assertRefusal("rolled back");
+
+    cluster.stopWorker(WORKER_ID);
+    copyDisks("refusing");
+
+    assertRefusal("rolled back");
+  }
+
+  @Test
+  void refusesCopyTakenDuringTheTerm() throws IOException {
+    startCluster(1, 1);
+    commitSize(1);
+    FileUtils.copyDirectory(
+        getState("coordinator-0").toFile(), directory.resolve("old/coordinator-0").toFile());
+    commitSize(2);
+
+    replaceDisks("old");
+
+    assertRefusal("rolled back");
+  }
+
+  @Test
+  void admitsWorkerOfEarlierEpoch() throws IOException {
+    startWithOldCopy(1, 2);
+    cluster.stopWorker("worker-1");
+    replaceDisks("old");
+    assertRefusal("rolled back");
+    cluster.getLeader().forceRejoin(User.ADMIN, List.of());
+    cluster.waitForLiveWorkers(1);
+
+    cluster.startWorker("worker-1");
+
+    cluster.waitForLiveWorkers(2);
+    assertThat(cluster.getLeader().getClusterSize()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesEmptyStateUntilRestoreAndThenTheEarlierCluster() throws IOException {
+    startWithOldCopy(1, 1);
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    cluster.getLeader().prepareBackup(User.ADMIN).writeContent(backup);
+
+    replaceDisks("absent");
+    waitUntil(() -> cluster.getLeader().getNodeStatus().rejoinWait() != null);
+    assertRefusal("it is empty");
+    cluster.getLeader().restoreBackup(User.ADMIN, new ByteArrayInputStream(backup.toByteArray()));
+    commitSize(3);
+
+    replaceDisks("old");
+    assertRefusal("rolled back");
+  }
+
+  @Test
+  void replacesDamagedWatermarkFile() throws IOException {
+    startCluster(1, 1);
+    commitSize(1);
+    cluster.stopWorker(WORKER_ID);
+    Path file = getState(WORKER_ID + ".watermark");
+    Files.writeString(file, Files.readString(file).replace("\"termId\":\"", "\"termId\":\"0"));
+
+    cluster.startWorker(WORKER_ID);
+
+    commitSize(2);
+    assertThat(cluster.getLeader().getClusterSize()).isEqualTo(2);
+  }
+
+  private void startCluster(int coordinatorCount, int workerCount) throws IOException {
+    cluster = new TestCluster(directory, coordinatorCount, workerCount);
+    coordinatorIds =
+        IntStream.range(0, coordinatorCount).mapToObj(i -> "coordinator-" + i).toList();
+  }
+
+  /** Leaves size 1 in the copy "old", and size 2 in the running cluster. */
+  private void startWithOldCopy(int coordinatorCount, int workerCount) throws IOException {
+    startCluster(coordinatorCount, workerCount);
+    commitSize(1);
+    copyDisks("old");
+    cluster.waitForLiveWorkers(workerCount);
+    commitSize(2);
+  }
+
+  /** Returns once the worker has stored a watermark that includes the change. */
+  private void commitSize(int size) {
+    cluster.getLeader().setClusterSize(User.ADMIN, size);
+    // The first write of the file may have begun before the change.
+    for (int i = 0; i < 2; i++) {
+      Watermark previous = readWatermark();
+      cluster.getLeader().setClusterSize(User.ADMIN, size);
+      waitUntil(() -> !Objects.equals(readWatermark(), previous));
+    }
+  }
+
+  private Watermark readWatermark() {
+    try (WatermarkFile file = new WatermarkFile(getState(WORKER_ID + ".watermark"))) {
+      return file.findWatermark();
+    }
+  }
+
+  private void assertRefusal(String cause) {
+    ClusterService leader = cluster.getLeader();
+    for (Runnable request :
+        List.<Runnable>of(leader::getClusterSize, () -> leader.setClusterSize(User.ADMIN, 9))) {
+      assertThatThrownBy(request::run)
+          .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
+          .hasMessageContainingAll(cause, WORKER_ID, "force-rejoin --accept-data-loss");
+    }
+    waitUntil(() ->
+        cluster.listServices().stream()
+            .allMatch(service -> service.getNodeStatus().rejoinWait() != null));
+    assertThat(cluster.listServices()).noneMatch(service -> service.getNodeStatus().ready());
+  }
+
+  private void copyDisks(String name) throws IOException {
+    coordinatorIds.forEach(cluster::stopCoordinator);
+    for (String id : coordinatorIds) {
+      FileUtils.copyDirectory(getState(id).toFile(), directory.resolve(name).resolve(id).toFile());
+    }
+    coordinatorIds.forEach(cluster::startCoordinator);
+  }
+
+  /** Restarts the coordinators on the copy {@code name}, or on empty disks if there is none. */
+  private void replaceDisks(String name) throws IOException {
+    coordinatorIds.forEach(cluster::stopCoordinator);
+    for (String id : coordinatorIds) {
+      Files.move(
+          getState(id), Files.createDirectories(directory.resolve("before-" + name)).resolve(id));
+      if (Files.exists(directory.resolve(name))) {
+        FileUtils.copyDirectory(
+            directory.resolve(name).resolve(id).toFile(), getState(id).toFile());
+      }
+    }
+    coordinatorIds.forEach(cluster::startCoordinator);
+  }
+
+  private Path getState(String name) {
+    return directory.resolve("state").resolve(name);
+  }
+}
