@@ -19,11 +19,9 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -45,9 +43,6 @@ public final class LocalFiles {
   private final long reservedDiskBytes;
   private final PathSyncer syncer;
 
-  /** The files whose rename is not synced, so that a power loss could undo it. */
-  private final Set<String> unsyncedIds = ConcurrentHashMap.newKeySet();
-
   public LocalFiles(Path directory, long reservedDiskBytes) throws IOException {
     this(directory, reservedDiskBytes, DurableFiles::sync);
   }
@@ -59,7 +54,9 @@ public final class LocalFiles {
     DurableFiles.createDirectories(directory);
     fileStore = Files.getFileStore(directory);
     for (String name : DurableFiles.listNames(directory)) {
-      if (name.endsWith(TEMPORARY_SUFFIX)) {
+      if (name.endsWith(TEMPORARY_SUFFIX)
+          || (name.endsWith(RenameMarker.SUFFIX)
+              && Files.notExists(directory.resolve(name.replace(RenameMarker.SUFFIX, ""))))) {
         Files.delete(directory.resolve(name));
       }
     }
@@ -84,12 +81,16 @@ public final class LocalFiles {
 
   public void delete(String id) throws IOException {
     Files.deleteIfExists(directory.resolve(id));
-    unsyncedIds.remove(id);
+    Files.deleteIfExists(getMarker(id).path());
   }
 
   /** Returns false if {@code file} is present, but a power loss could remove it. */
   public boolean isSynced(FileReference file) {
-    return !unsyncedIds.contains(file.id());
+    return !getMarker(file.id()).exists();
+  }
+
+  private RenameMarker getMarker(String id) {
+    return new RenameMarker(directory.resolve(id + RenameMarker.SUFFIX));
   }
 
   /**
@@ -148,10 +149,7 @@ public final class LocalFiles {
       FileReference file = new FileReference(id, channel.size(), output.checksum.getValue());
       beforePublish.accept(file);
       syncer.syncPath(temporaryFile);
-      Files.move(temporaryFile, getPath(file), StandardCopyOption.ATOMIC_MOVE);
-      unsyncedIds.add(id);
-      syncer.syncPath(directory);
-      unsyncedIds.remove(id);
+      getMarker(id).renameFile(temporaryFile, getPath(file), syncer);
       return file;
     } catch (IOException | UncheckedIOException e) {
       throw DurableFiles.classifyFailure(directory, e);

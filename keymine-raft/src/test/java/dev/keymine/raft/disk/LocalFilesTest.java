@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.raft.model.FileReference;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -40,7 +39,6 @@ class LocalFilesTest {
 
   /** The sync at the start proves nothing: on Linux it can succeed after the pages were dropped. */
   @Test
-  @ExpectedFailure(bug = "L21", message = "the file counts as durable")
   void countsNoFileAsDurableAfterAFailedDirectorySyncAndARestart() throws IOException {
     LocalFiles files =
         new LocalFiles(

@@ -6,6 +6,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.DurableFiles;
 import dev.keymine.raft.disk.PathSyncer;
+import dev.keymine.raft.disk.RenameMarker;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.server.protocol.DeleteUpload;
@@ -26,7 +27,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
@@ -61,9 +61,6 @@ public final class UploadStore implements DataRoot {
   /** The uploads with a write in progress, which may outlast its timeout on the leader. */
   private final Set<String> writingIds = ConcurrentHashMap.newKeySet();
 
-  /** The uploads whose rename a power loss could undo. They are unreadable, so that none counts. */
-  private final Set<String> unsyncedIds = ConcurrentHashMap.newKeySet();
-
   public UploadStore(Path directory, DataRoot dataRoot) {
     this(directory, dataRoot, DurableFiles::sync);
   }
@@ -93,11 +90,11 @@ public final class UploadStore implements DataRoot {
     if (!path.startsWith(Upload.PATH_PREFIX)) {
       return dataRoot.resolveFile(path);
     }
-    String relativePath = path.substring(Upload.PATH_PREFIX.length());
-    if (unsyncedIds.contains(relativePath.split("/", 2)[0])) {
+    Path file = uploadedFiles.resolveFile(path.substring(Upload.PATH_PREFIX.length()));
+    if (getMarker(file).exists()) {
       throw new KeymineException(ErrorCode.SHARD_UNAVAILABLE, path + " is not synced to the disk");
     }
-    return uploadedFiles.resolveFile(relativePath);
+    return file;
   }
 
   @Override
@@ -202,7 +199,6 @@ public final class UploadStore implements DataRoot {
     if (listUploadIds().contains(uploadId)) {
       try {
         PathUtils.delete(directory.resolve(uploadId));
-        unsyncedIds.remove(uploadId);
       } catch (IOException failure) {
         throw DurableFiles.classifyFailure(directory, failure);
       }
@@ -283,17 +279,12 @@ public final class UploadStore implements DataRoot {
     // An earlier attempt may have created the directories, and failed to sync them.
     syncer.syncPath(directory);
     syncer.syncPath(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
-    boolean wasSynced = unsyncedIds.add(upload.id());
-    try {
-      Files.move(file, getFile(upload), StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException failure) {
-      if (wasSynced) {
-        unsyncedIds.remove(upload.id());
-      }
-      throw failure;
-    }
-    syncer.syncPath(directory.resolve(upload.id()));
-    unsyncedIds.remove(upload.id());
+    getMarker(getFile(upload)).renameFile(file, getFile(upload), syncer);
+  }
+
+  /** A file is unreadable while its marker exists, so that it does not count as a copy. */
+  private static RenameMarker getMarker(Path file) {
+    return new RenameMarker(file.resolveSibling(RenameMarker.SUFFIX));
   }
 
   private String computeChecksum(Path file) {

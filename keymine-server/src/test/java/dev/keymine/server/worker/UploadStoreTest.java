@@ -11,7 +11,6 @@ import dev.keymine.server.protocol.RestoreUploadFile;
 import dev.keymine.server.protocol.StoredUpload;
 import dev.keymine.server.protocol.WriteUploadChunk;
 import dev.keymine.storage.file.DirectoryDataRoot;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -68,7 +67,6 @@ class UploadStoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "L20", message = "Expecting code to raise a throwable")
   void servesNoCopyAfterAFailedSyncOfItsDirectoryAndARestart() {
     isSyncFailing = path -> path.endsWith(UPLOAD.id());
     assertThat(catchThrowable(() -> writeFile(UPLOAD, CONTENT, null)))
