@@ -33,3 +33,5 @@ second execution, and is expected to fail.
 ## Cost
 
 Replacing a majority of the coordinators at once now needs `force-rejoin --accept-data-loss`, even if the remaining disk is current.
+
+**Since 0.5.0.** Workers now keep such a record: see [watermark](watermark.md), which replaces the expected failure.

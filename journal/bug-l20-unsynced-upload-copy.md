@@ -17,3 +17,5 @@
 **Cost.** Up to two more directory syncs and a rename for each copy.
 
 **Expected failure.** `UploadStoreTest.servesNoCopyAfterAFailedSyncOfItsDirectoryAndARestart`.
+
+**Since 0.5.0.** A `RenameMarker` file replaced the set in memory, and the expected failure passes. It is created before the rename, because a failing disk may refuse to record the failure afterwards. It has to outlast only the process: after a power loss, whatever is there is durable. Its deletion costs a second directory sync, without which a power loss could make every acknowledged copy unreadable. Deleting the file after a failed sync was rejected, since a crash or a read-only disk can prevent that.

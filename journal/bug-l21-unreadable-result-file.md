@@ -13,3 +13,5 @@
 **Cost.** If the last copy stays unreadable, backups fail and an emptied coordinator does not rejoin until the job is deleted. The error names the file.
 
 **Expected failure.** `LocalFilesTest.countsNoFileAsDurableAfterAFailedDirectorySyncAndARestart`. A coordinator syncs the directory again when it starts, but that sync can succeed after the pages were dropped.
+
+**Since 0.5.0.** Result files use the `RenameMarker` of [L20](bug-l20-unsynced-upload-copy.md), and the expected failure passes.

@@ -16,3 +16,5 @@ the member joined with the cluster's entries, and without the lost one. The test
 **Cost.** Terms have 16 digits afterwards. If the second coordinator's clock is behind by more than the time between the two commands, their order is wrong; emptying the excluded directory, as the manual says, needs no clock.
 
 **Expected failure.** In `ToleranceLimitTest.keepsCommitOfSecondForcedRejoinWhenTheClockOfTheFirstWasAhead`, the member that the second command excluded wins the election after a restart of all, and an acknowledged entry is lost.
+
+**Since 0.5.0.** A forced rejoin now starts a new cluster id instead of using the clock: see [watermark](watermark.md), which replaces the expected failure.

@@ -135,7 +135,8 @@ public final class WatermarkCheck {
 
   /** An empty state is not: its term runs despite the loss, since a restore needs it. */
   public boolean isRolledBack() {
-    return findLoss() instanceof TermHistory.Loss loss && !loss.isStateEmpty();
+    TermHistory.Loss loss = findLoss();
+    return loss != null && !loss.isStateEmpty();
   }
 
   /** Returns the loss that keeps this leader from serving, if any. */

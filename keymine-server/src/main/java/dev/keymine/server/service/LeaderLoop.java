@@ -116,7 +116,8 @@ public final class LeaderLoop implements AutoCloseable {
   private LeaderTerm getTerm() {
     LeaderTerm current = findTerm();
     if (current == null) {
-      throw findLoss() instanceof TermHistory.Loss loss
+      TermHistory.Loss loss = findLoss();
+      throw loss != null
           ? new KeymineException(ErrorCode.UNAVAILABLE, loss.formatReason())
           : createNotLeaderFailure();
     }

@@ -569,7 +569,8 @@ public final class ReplicatedClusterService implements ClusterService {
   }
 
   private void requireNoLoss() {
-    if (leaderLoop.findLoss() instanceof TermHistory.Loss loss) {
+    TermHistory.Loss loss = leaderLoop.findLoss();
+    if (loss != null) {
       throw new KeymineException(ErrorCode.CONFLICT, loss.formatReason());
     }
   }
