@@ -22,13 +22,11 @@ import dev.keymine.raft.ReplicatedStore;
 import dev.keymine.raft.model.ContentWriter;
 import dev.keymine.raft.model.FileContent;
 import dev.keymine.raft.model.FileReference;
-import dev.keymine.raft.model.RejoinWait;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.auth.SnapshotAccess;
 import dev.keymine.server.auth.UserIds;
 import dev.keymine.server.config.CoordinatorConfig;
-import dev.keymine.server.membership.WatermarkCheck;
 import dev.keymine.server.scheduler.JobViews;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
@@ -66,6 +64,7 @@ public final class ReplicatedClusterService implements ClusterService {
   private final ClusterState state;
   private final ReplicatedStore store;
   private final LeaderLoop leaderLoop;
+  private final LocalCoordinator localNode;
 
   public ReplicatedClusterService(
       CoordinatorConfig config,
@@ -78,6 +77,7 @@ public final class ReplicatedClusterService implements ClusterService {
     this.state = state;
     this.store = store;
     this.leaderLoop = leaderLoop;
+    localNode = new LocalCoordinator(config, state, store, leaderLoop);
   }
 
   @Override
@@ -454,23 +454,7 @@ public final class ReplicatedClusterService implements ClusterService {
 
   @Override
   public NodeStatus getNodeStatus() {
-    TermHistory.Loss loss = findLoss();
-    boolean leader = leaderLoop.findLoss() != null || leaderLoop.findTerm() != null;
-    // A browser that is redirected to a paused leader waits for minutes.
-    String leaderId = store.isLeaderSilent() ? null : store.getLeadership().leaderId();
-    // A leader that has not started its term yet is not named, or clients would loop on it.
-    String leaderUrl =
-        config
-            .findMember(leaderId)
-            .filter(member -> leader || !member.id().equals(config.getId()))
-            .map(CoordinatorConfig.Member::apiUrl)
-            .orElse(null);
-    return new NodeStatus(
-        config.getId(),
-        leader,
-        store.isJoined() && leaderUrl != null && loss == null,
-        leaderUrl,
-        loss == null ? store.findRejoinWait() : new RejoinWait(List.of(), loss.formatReason()));
+    return localNode.getStatus();
   }
 
   @Override
@@ -480,14 +464,7 @@ public final class ReplicatedClusterService implements ClusterService {
       throw new KeymineException(
           ErrorCode.PERMISSION_DENIED, "Only the built-in user 'admin' may force a rejoin");
     }
-    return store.forceRejoin(excludedIds, findLoss() != null);
-  }
-
-  /** A follower knows the loss once it has caught up. */
-  private TermHistory.@Nullable Loss findLoss() {
-    return store.isJoined()
-        ? WatermarkCheck.findLoss(state, store.getClusterIdentity())
-        : leaderLoop.findLoss();
+    return store.forceRejoin(excludedIds, localNode.findLoss() != null);
   }
 
   @Override

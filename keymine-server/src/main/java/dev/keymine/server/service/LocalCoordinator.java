@@ -1,0 +1,41 @@
+package dev.keymine.server.service;
+
+import dev.keymine.raft.ReplicatedStore;
+import dev.keymine.raft.model.RejoinWait;
+import dev.keymine.server.config.CoordinatorConfig;
+import dev.keymine.server.membership.WatermarkCheck;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.TermHistory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a coordinator knows of its own condition, without contacting another node. */
+record LocalCoordinator(
+    CoordinatorConfig config, ClusterState state, ReplicatedStore store, LeaderLoop leaderLoop) {
+  NodeStatus getStatus() {
+    TermHistory.Loss loss = findLoss();
+    boolean leader = leaderLoop.findLoss() != null || leaderLoop.findTerm() != null;
+    // A browser that is redirected to a paused leader waits for minutes.
+    String leaderId = store.isLeaderSilent() ? null : store.getLeadership().leaderId();
+    // A leader that has not started its term yet is not named, or clients would loop on it.
+    String leaderUrl =
+        config
+            .findMember(leaderId)
+            .filter(member -> leader || !member.id().equals(config.getId()))
+            .map(CoordinatorConfig.Member::apiUrl)
+            .orElse(null);
+    return new NodeStatus(
+        config.getId(),
+        leader,
+        store.isJoined() && leaderUrl != null && loss == null,
+        leaderUrl,
+        loss == null ? store.findRejoinWait() : new RejoinWait(List.of(), loss.formatReason()));
+  }
+
+  /** A follower knows the loss once it has caught up. */
+  TermHistory.@Nullable Loss findLoss() {
+    return store.isJoined()
+        ? WatermarkCheck.findLoss(state, store.getClusterIdentity())
+        : leaderLoop.findLoss();
+  }
+}
