@@ -69,6 +69,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [service](service.md) | Readers, sign-out, uploads, backups, certificates, a paused leader |
 | | [user-ids](user-ids.md) | Grants and ownership by id, and token rotation |
 | | [restore](restore.md) | Access after a restore, and uploads in backups |
+| | [trust-model](trust-model.md) | Revoking keys, and what stays trusted |
 | | [startup](startup.md) | Startup time and JVM options |
 | Structure | [modules](modules.md) | Module boundaries |
 | Testing | [planted-table](planted-table.md) | The planted table |

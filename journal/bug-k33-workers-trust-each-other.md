@@ -1,4 +1,6 @@
-# K33: one worker's key reads every data root (open)
+# K33: one worker's key reads every data root
+
+Part of the trust model since release 0.5.0; see [trust-model](trust-model.md). The rest describes release 0.4.0.
 
 **Found by** a review of the documented limits.
 

@@ -1,4 +1,6 @@
-# K34: a certificate cannot be revoked (open)
+# K34: a certificate cannot be revoked
+
+Fixed in release 0.5.0; see [trust-model](trust-model.md). The rest describes release 0.4.0.
 
 **Found by** a review of the documented limits.
 

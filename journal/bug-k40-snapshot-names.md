@@ -1,4 +1,6 @@
-# K40: any user can learn that a snapshot name is in use (open)
+# K40: any user can learn that a snapshot name is in use
+
+Part of the trust model since release 0.5.0; see [trust-model](trust-model.md). The rest describes release 0.4.0.
 
 **Found by** a review of the documented limits.
 

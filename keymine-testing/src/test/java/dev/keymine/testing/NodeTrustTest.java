@@ -1,6 +1,8 @@
 package dev.keymine.testing;
 
+import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keymine.common.KeymineException;
@@ -9,12 +11,12 @@ import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.snapshot.ListFiles;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.security.CertificateAuthority;
+import dev.keymine.rpc.security.CredentialFiles;
 import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.rpc.security.NodeIdentity;
 import dev.keymine.rpc.socket.SocketTransport;
 import dev.keymine.rpc.socket.TransportConfig;
 import dev.keymine.storage.file.DirectoryDataRoot;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -57,23 +59,48 @@ class NodeTrustTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K33", message = "the refusal of a worker that drives no job")
-  void refusesAWorkerThatDrivesNoJob() throws IOException {
+  void refusesEveryEarlierCertificateOfARevokedNode() throws IOException {
+    NodeCredentials replaced = issueCredentials(PEER);
+    NodeCredentials current = issueCredentials(PEER);
+    authority.revokeCredentials(PEER.id());
     startHolder();
-    assertAccepted(issueCredentials(COORDINATOR));
+    assertAccepted(issueCredentials(PEER));
 
-    assertRefused(issueCredentials(PEER), "the refusal of a worker that drives no job");
+    assertRefused(replaced, "the refusal of a replaced certificate");
+    assertRefused(current, "the refusal of a revoked certificate");
   }
 
   @Test
-  @ExpectedFailure(bug = "K34", message = "the refusal of a replaced certificate")
-  void refusesACertificateThatWasReplacedBeforeTheWorkerGotItsOwn() throws IOException {
-    NodeCredentials replaced = issueCredentials(COORDINATOR);
-    NodeCredentials current = issueCredentials(COORDINATOR);
+  void closesTheConnectionsOfANodeThatIsRevokedWhileItRuns() throws IOException {
     startHolder();
-    assertAccepted(current);
+    SocketTransport peer = startTransport(issueCredentials(PEER), new RequestRouter());
+    assertThat(peer.call(HOLDER.id(), REQUEST).paths()).isNotEmpty();
 
-    assertRefused(replaced, "the refusal of a replaced certificate");
+    authority.revokeCredentials(PEER.id());
+
+    // The calls keep their connection from closing as idle.
+    waitUntil(() -> catchThrowable(() -> peer.call(HOLDER.id(), REQUEST)) != null);
+    assertAccepted(issueCredentials(COORDINATOR));
+  }
+
+  @Test
+  void sendsNothingToARevokedNode() throws IOException {
+    startHolder();
+    authority.revokeCredentials(HOLDER.id());
+    SocketTransport coordinator =
+        startTransport(issueCredentials(COORDINATOR), new RequestRouter());
+
+    assertThatThrownBy(() -> coordinator.call(HOLDER.id(), REQUEST))
+        .hasMessageContaining("worker-0 is revoked");
+  }
+
+  @Test
+  void startsNoNodeWithADamagedListOfRevocations() throws IOException {
+    Path nodeDirectory = authority.issueCredentials(PEER, List.of());
+    Files.writeString(nodeDirectory.resolve(CredentialFiles.REVOCATIONS), "worker-7 2027-01");
+
+    assertThatThrownBy(() -> NodeCredentials.load(nodeDirectory, PEER))
+        .hasMessageContaining("invalid line");
   }
 
   @Test

@@ -19,16 +19,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code keymine credentials}. */
 @Command(
     name = "credentials",
-    description = "Create and renew the certificates and the admin token of a cluster.",
+    description = "Create, renew and revoke the certificates and the admin token of a cluster.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       CredentialsCommand.Create.class,
       CredentialsCommand.Issue.class,
-      CredentialsCommand.Renew.class
+      CredentialsCommand.Renew.class,
+      CredentialsCommand.Revoke.class
     })
 public final class CredentialsCommand {
   static final String CLIENT_CONFIG_FILE = "client.properties";
@@ -146,6 +148,32 @@ public final class CredentialsCommand {
     @Override
     public Integer call() {
       return reportIssued(CertificateAuthority.open(directory).renewCredentials());
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description =
+          "Revoke every certificate that a node has had, and delete DIR/nodes/ID. Then copy DIR/revoked.txt to the credentials of every node.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine credentials revoke --directory credentials worker-7")
+  static final class Revoke extends AuthorityCommand {
+    @Parameters(paramLabel = "ID", description = "The id of the node.")
+    String nodeId = "";
+
+    @Override
+    public Integer call() {
+      NodeIdentity node = CertificateAuthority.open(directory).revokeCredentials(nodeId);
+      getEnvironment()
+          .printMessage(
+              "Revoked %s. A node refuses it once you have copied %s into that node's credentials; it needs no restart"
+                  .formatted(nodeId, directory.resolve(CredentialFiles.REVOCATIONS)));
+      if (node.isCoordinator()) {
+        getEnvironment()
+            .printMessage(
+                "Clients still accept its certificate, and it had the admin token. If its credentials have leaked, create new ones for the whole cluster");
+      }
+      return ExitStatus.SUCCESS;
     }
   }
 

@@ -130,6 +130,17 @@ final class ClusterCommandsTest {
             Duration.between(renewed.getNotBefore().toInstant(), renewed.getNotAfter().toInstant()))
         .isBetween(Duration.ofDays(365), Duration.ofDays(825));
 
+    Files.move(directory.resolve("keys/nodes/w0"), directory.resolve("leaked"));
+    run("credentials revoke --directory keys w0").assertRefused("credentials issue");
+    run("credentials issue --directory keys --workers w0").requireOutput();
+    run("credentials revoke --directory keys w0").requireOutput();
+    run("credentials renew --directory keys").requireOutput();
+    assertThat(directory.resolve("keys/nodes/w0")).doesNotExist();
+    assertThat(directory.resolve("keys/nodes/coordinator-0/revoked.txt"))
+        .content()
+        .startsWith("w0 ");
+    run("credentials issue --directory keys --workers w0").requireOutput();
+
     run("credentials issue --directory keys --workers coordinator-0").assertRefused("another role");
     String coordinator =
         "coordinator --id coordinator-0 --coordinators 127.0.0.1 --state-directory state --credentials ";

@@ -16,6 +16,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
@@ -79,7 +80,8 @@ public final class CertificateAuthority {
               generateKeyPair());
       X509v3CertificateBuilder certificate =
           authority
-              .startCertificate(authority.name, authority.keys.getPublic(), CA_VALIDITY)
+              .startCertificate(
+                  authority.name, authority.keys.getPublic(), getStartTime(), CA_VALIDITY)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       CredentialFiles.createPrivateFile(
@@ -126,8 +128,13 @@ public final class CertificateAuthority {
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     try {
       KeyPair nodeKeys = generateKeyPair();
+      Revocations revocations = Revocations.read(directory);
       X509v3CertificateBuilder certificate =
-          startCertificate(node.toSubject(), nodeKeys.getPublic(), NODE_VALIDITY)
+          startCertificate(
+                  node.toSubject(),
+                  nodeKeys.getPublic(),
+                  revocations.selectStartTime(node.id(), getStartTime()),
+                  NODE_VALIDITY)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -146,6 +153,7 @@ public final class CertificateAuthority {
         Files.deleteIfExists(nodeDirectory.resolve(file.getKey()));
         CredentialFiles.createPrivateFile(nodeDirectory.resolve(file.getKey()), file.getValue());
       }
+      revocations.write(nodeDirectory);
       return nodeDirectory;
     } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
       throw createWriteFailure(nodeDirectory, e);
@@ -154,8 +162,8 @@ public final class CertificateAuthority {
 
   /** Issues the credentials of every node again, for the same hosts, and returns their number. */
   public int renewCredentials() {
-    try (Stream<Path> listing = Files.list(directory.resolve(CredentialFiles.NODES_DIRECTORY))) {
-      List<Path> nodeDirectories = listing.filter(Files::isDirectory).toList();
+    try {
+      List<Path> nodeDirectories = listNodeDirectories();
       for (Path nodeDirectory : nodeDirectories) {
         Path file = nodeDirectory.resolve(CredentialFiles.NODE_CERTIFICATE);
         X509Certificate certificate = CredentialFiles.readCertificate(file);
@@ -173,17 +181,64 @@ public final class CertificateAuthority {
     }
   }
 
+  /**
+   * Revokes every certificate that {@code nodeId} has had, adds the list to the credentials of the
+   * other nodes, and deletes its own, so that no renewal issues them again. Returns the node.
+   */
+  public NodeIdentity revokeCredentials(String nodeId) {
+    try {
+      Path nodeDirectory =
+          listNodeDirectories().stream()
+              .filter(path -> path.getFileName().toString().equals(nodeId))
+              .findAny()
+              .orElseThrow(() ->
+                  new KeymineException(
+                      ErrorCode.NOT_FOUND,
+                      "%s has no node '%s'. If its directory was deleted without a revocation, run 'credentials issue' for it first"
+                          .formatted(directory.resolve(CredentialFiles.NODES_DIRECTORY), nodeId)));
+      Path file = nodeDirectory.resolve(CredentialFiles.NODE_CERTIFICATE);
+      X509Certificate certificate = CredentialFiles.readCertificate(file);
+      NodeIdentity node = NodeCredentials.getIdentity(certificate, file);
+      Instant cutoff =
+          Revocations.selectLater(getStartTime(), certificate.getNotBefore().toInstant());
+      Revocations revocations =
+          Revocations.read(directory).merge(new Revocations(Map.of(node.id(), cutoff)));
+      revocations.write(directory);
+      for (Path otherDirectory : listNodeDirectories()) {
+        revocations.write(otherDirectory);
+      }
+      try (Stream<Path> paths = Files.walk(nodeDirectory)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+      return node;
+    } catch (IOException e) {
+      throw createWriteFailure(directory, e);
+    }
+  }
+
+  private List<Path> listNodeDirectories() throws IOException {
+    try (Stream<Path> listing = Files.list(directory.resolve(CredentialFiles.NODES_DIRECTORY))) {
+      return listing.filter(Files::isDirectory).toList();
+    }
+  }
+
+  private static Instant getStartTime() {
+    return Instant.now().minus(CLOCK_SKEW).truncatedTo(ChronoUnit.SECONDS);
+  }
+
   @SuppressWarnings("JavaUtilDate") // Bouncy Castle takes Date.
   private X509v3CertificateBuilder startCertificate(
-      X500Principal subject, PublicKey key, Duration validity)
+      X500Principal subject, PublicKey key, Instant startTime, Duration validity)
       throws GeneralSecurityException, IOException {
-    Instant now = Instant.now();
+
     JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
     return new JcaX509v3CertificateBuilder(
             name,
             new BigInteger(128, new SecureRandom()),
-            Date.from(now.minus(CLOCK_SKEW)),
-            Date.from(now.plus(validity)),
+            Date.from(startTime),
+            Date.from(Instant.now().plus(validity)),
             subject,
             key)
         .addExtension(

@@ -29,6 +29,7 @@ public final class CredentialFiles {
   public static final String NODE_CERTIFICATE = "node.pem";
   public static final String NODE_KEY = "node.key";
   public static final String ADMIN_TOKEN = "admin.token";
+  public static final String REVOCATIONS = "revoked.txt";
   public static final String CA_KEY = "ca.key";
   public static final String NODES_DIRECTORY = "nodes";
 

@@ -11,6 +11,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.KeyManager;
@@ -33,10 +34,12 @@ public final class NodeCredentials {
   private final @Nullable SecretKeySpec loopbackKey;
   private final @Nullable SSLContext sslContext;
   private final NodeIdentity identity;
+  private final AtomicReference<Revocations> revocations;
 
   private NodeCredentials(Path directory, NodeIdentity identity) {
     this.directory = directory;
     this.identity = identity;
+    revocations = new AtomicReference<>(Revocations.read(directory));
     Path keyFile = directory.resolve(CredentialFiles.LOOPBACK_KEY);
     if (Files.exists(keyFile)) {
       loopbackKey =
@@ -74,6 +77,16 @@ public final class NodeCredentials {
           directory + " has a " + CredentialFiles.LOOPBACK_KEY + ", which allows no TLS");
     }
     return sslContext;
+  }
+
+  /** Adds the revocations that the directory has now. None is undone by a missing or older file. */
+  public void reloadRevocations() {
+    revocations.accumulateAndGet(Revocations.read(directory), Revocations::merge);
+  }
+
+  /** Reads no file. */
+  public boolean isRevoked(String nodeId, X509Certificate certificate) {
+    return Objects.requireNonNull(revocations.get()).isRevoked(nodeId, certificate);
   }
 
   public String readAdminToken() {
@@ -120,6 +133,10 @@ public final class NodeCredentials {
           ErrorCode.INVALID_ARGUMENT,
           "%s is the certificate of %s '%s', not of %s '%s'"
               .formatted(file, owner.getRole(), owner.id(), identity.getRole(), identity.id()));
+    }
+    if (Revocations.read(directory).isRevoked(owner.id(), certificate)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT, file + " is revoked; run `keymine credentials issue`");
     }
     try {
       X509TrustManager trustManager =

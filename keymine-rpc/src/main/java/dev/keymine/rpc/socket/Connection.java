@@ -91,6 +91,9 @@ abstract class Connection implements EventLoop.Handler, FrameDecoder.Listener {
   @Override
   public final void handleTick() throws IOException {
     loop.requireNotSuspended();
+    if (tls != null) {
+      var _ = tls.verifyPeer();
+    }
     if (checkLiveness(readSinceTick) && key != null && !wroteSinceTick && encoder.isEmpty()) {
       sendControlFrame(FrameHeader.Type.HEARTBEAT, 0);
     }

@@ -122,7 +122,7 @@ final class Handshake {
     String serverId =
         session == null
             ? challengeServer(socket, input, greeting, role)
-            : session.getPeerIdentity().id();
+            : session.verifyPeer().id();
     if (!serverId.equals(nodeId)) {
       throw new ProtocolException(address + " belongs to another node");
     }
@@ -164,7 +164,7 @@ final class Handshake {
         isCoordinator
             ? startTlsWithCoordinator(socket, input)
             : startTls(socket, input, false, workerPermits);
-    NodeIdentity client = session.getPeerIdentity();
+    NodeIdentity client = session.verifyPeer();
     if (client.isCoordinator() != isCoordinator) {
       throw new ProtocolException(
           "The certificate of " + client.id() + " has the role " + client.getRole());
@@ -250,7 +250,7 @@ final class Handshake {
   private TlsSession startTls(
       Socket socket, DataInputStream input, boolean isClient, Semaphore cpuPermits)
       throws IOException {
-    TlsSession session = new TlsSession(credentials.getSslContext(), isClient);
+    TlsSession session = new TlsSession(credentials, isClient);
     session.runHandshake(input, socket.getOutputStream(), cpuPermits);
     return session;
   }

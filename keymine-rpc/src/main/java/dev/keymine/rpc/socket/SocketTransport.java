@@ -15,9 +15,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -33,6 +36,8 @@ public final class SocketTransport implements Transport, AutoCloseable {
   /** Smaller blocks come from a table that does not repay a handshake. */
   private static final int MIN_EXCLUSIVE_BULK_BYTES = 96 << 10;
 
+  private static final Duration REVOCATION_INTERVAL = Duration.ofSeconds(1);
+
   private final String nodeId;
   private final InetSocketAddress localAddress;
   private final InMemoryTransport localTransport = new InMemoryTransport();
@@ -40,6 +45,7 @@ public final class SocketTransport implements Transport, AutoCloseable {
   private final List<ConnectionPool> pools = new ArrayList<>();
   private final SendWindows windows = new SendWindows();
   private final AtomicLong nextCallId = new AtomicLong();
+  private final CountDownLatch closed = new CountDownLatch(1);
 
   private SocketTransport(String nodeId, InetSocketAddress localAddress) {
     this.nodeId = nodeId;
@@ -60,6 +66,12 @@ public final class SocketTransport implements Transport, AutoCloseable {
       SocketTransport transport =
           new SocketTransport(config.nodeId(), (InetSocketAddress) listener.getLocalAddress());
       transport.startLoops(listener, config, new Handshake(config, credentials), router, resolver);
+      if (credentials.usesTls()) {
+        Thread.ofPlatform()
+            .daemon()
+            .name("revocations")
+            .start(() -> transport.followRevocations(credentials));
+      }
       return transport;
     } catch (IOException e) {
       if (listener != null) {
@@ -103,8 +115,29 @@ public final class SocketTransport implements Transport, AutoCloseable {
   /** Closes all connections. Outstanding requests fail with {@code UNAVAILABLE}. */
   @Override
   public void close() {
+    closed.countDown();
     localTransport.removeNode(nodeId);
     loops.forEach(EventLoop::close);
+  }
+
+  /** Has its own thread, since a disk that hangs must stop no event loop. */
+  private void followRevocations(NodeCredentials credentials) {
+    boolean failureLogged = false;
+    try {
+      while (!closed.await(REVOCATION_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+        try {
+          credentials.reloadRevocations();
+          failureLogged = false;
+        } catch (KeymineException e) {
+          if (!failureLogged) {
+            TransportLog.logWarning("Cannot reload the revoked certificates: " + e.getMessage());
+          }
+          failureLogged = true;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void startLoops(

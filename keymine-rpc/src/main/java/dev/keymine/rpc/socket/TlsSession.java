@@ -1,5 +1,6 @@
 package dev.keymine.rpc.socket;
 
+import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.rpc.security.NodeIdentity;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -7,11 +8,11 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.Semaphore;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual TLS 1.3 on one connection. Unlike an {@code SSLSocket}, it keeps no buffer between whole
@@ -24,15 +25,18 @@ final class TlsSession {
   private static final int RECORD_HEADER_BYTES = 5;
   private static final byte[] NO_BYTES = {};
 
+  private final NodeCredentials credentials;
   private final SSLEngine engine;
+  private @Nullable NodeIdentity peer;
   private byte[] partialRecord = NO_BYTES;
 
   private interface HandshakeStep {
     SSLEngineResult run() throws SSLException;
   }
 
-  TlsSession(SSLContext context, boolean isClient) {
-    engine = context.createSSLEngine();
+  TlsSession(NodeCredentials credentials, boolean isClient) {
+    this.credentials = credentials;
+    engine = credentials.getSslContext().createSSLEngine();
     engine.setUseClientMode(isClient);
     SSLParameters parameters = engine.getSSLParameters();
     parameters.setProtocols(new String[] {"TLSv1.3"});
@@ -67,13 +71,20 @@ final class TlsSession {
     }
   }
 
-  /** Returns the node that the peer's verified certificate names. */
-  NodeIdentity getPeerIdentity() throws SSLException {
-    NodeIdentity peer =
-        NodeIdentity.findInCertificate(
-            (X509Certificate) engine.getSession().getPeerCertificates()[0]);
+  /**
+   * Returns the node that the peer's verified certificate names, or throws if that is revoked by
+   * now.
+   */
+  NodeIdentity verifyPeer() throws SSLException {
+    X509Certificate certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
+    if (peer == null) {
+      peer = NodeIdentity.findInCertificate(certificate);
+    }
     if (peer == null) {
       throw new SSLException("The peer's certificate names no node");
+    }
+    if (credentials.isRevoked(peer.id(), certificate)) {
+      throw new SSLException("The certificate of " + peer.id() + " is revoked");
     }
     return peer;
   }

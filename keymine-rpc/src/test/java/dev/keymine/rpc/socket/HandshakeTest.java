@@ -83,7 +83,7 @@ class HandshakeTest {
           var _ = executor.submit(() -> server.acceptChannel(accepted, server.createGreeting()));
           // The client claims the coordinator role, and sends only its first TLS message.
           client.socket().getOutputStream().write(1);
-          TlsSession session = new TlsSession(credentials.getSslContext(), true);
+          TlsSession session = new TlsSession(credentials, true);
           DataInputStream noInput = new DataInputStream(InputStream.nullInputStream());
           assertThatThrownBy(() ->
                   session.runHandshake(
@@ -118,7 +118,7 @@ class HandshakeTest {
           executor.submit(() -> server.acceptChannel(accepted, server.createGreeting()));
       Socket socket = client.socket();
       socket.getOutputStream().write(1);
-      new TlsSession(worker.getSslContext(), true)
+      new TlsSession(worker, true)
           .runHandshake(
               new DataInputStream(socket.getInputStream()),
               socket.getOutputStream(),

@@ -477,7 +477,7 @@ final class SocketTransportTest {
   private static TlsSession runTlsHandshake(Socket socket, NodeCredentials owner, boolean isClient)
       throws IOException {
     try (socket) {
-      TlsSession session = new TlsSession(owner.getSslContext(), isClient);
+      TlsSession session = new TlsSession(owner, isClient);
       session.runHandshake(
           new DataInputStream(socket.getInputStream()), socket.getOutputStream(), new Semaphore(1));
       return session;
