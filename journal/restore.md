@@ -29,6 +29,9 @@ files until the backup ends. One lost upload would block every backup of users a
 
 The restored snapshot has no location. With its old ones, a job could start on an emptied worker before the repair's first round.
 
+One run on processes, with three coordinators of 128 MiB heap and three workers sharing four cores, and one upload of 605 MB of random Base64: the backup took 40 s and had 468 MB, and the restore
+onto empty disks took 18 s. A job that was submitted as the workers started was held, and complete after 10 s. All three copies then equalled the file, and the coordinators' directories were back to 320 KB.
+
 ## A second restore (X69), and a concurrent snapshot (X54)
 
 "Restored before; nothing changes" is needed after a lost response, but was also the answer once half the content had been deleted. The state now records whether anything was deleted since
