@@ -51,7 +51,7 @@ final class ProjectedShardReader implements ShardReader {
           || fileNames.contains(column.name())) {
         fileIndexes[i] = fileColumns.size();
         fileColumns.add(column);
-      } else if (column.unsupportedReason() == null) {
+      } else if (column.isReadable()) {
         constants[i] = ColumnConstant.parseText(column.type(), null);
       }
     }

@@ -3,6 +3,7 @@ package dev.keymine.storage;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.csv.CsvSchemaInference;
 import dev.keymine.storage.csv.LineEnds;
 import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.parquet.InexactIntegers;
@@ -19,6 +20,7 @@ import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,13 +40,15 @@ import org.jspecify.annotations.Nullable;
  * @param lineEnds null while no file has shown what a carriage return is
  * @param convertedNames the columns that the merge has converted from integers to double. The files
  *     must be inferred again with this union as the seed, which checks their values.
+ * @param valuelessNames the Parquet columns that are NULL in every row of the files
  */
 public record SchemaUnion(
     TableSchema schema,
     String firstPath,
     LineEnds.@Nullable Evidence lineEnds,
     List<String> convertedNames,
-    GeneratedNames generatedNames) {
+    GeneratedNames generatedNames,
+    List<String> valuelessNames) {
   /** Each object costs a few round trips. */
   private static final int MAX_CONCURRENT_OBJECT_COUNT = 16;
 
@@ -54,7 +58,7 @@ public record SchemaUnion(
       "one shard has a column of this name, and in another it stands for a repeated or empty name";
 
   public SchemaUnion(TableSchema schema, String firstPath) {
-    this(schema, firstPath, null, List.of(), GeneratedNames.NONE);
+    this(schema, firstPath, null, List.of(), GeneratedNames.NONE, List.of());
   }
 
   /**
@@ -95,17 +99,24 @@ public record SchemaUnion(
     String path = shard.getPath();
     TableSchema schema;
     LineEnds.Evidence lineEnds = null;
+    List<String> valuelessNames = List.of();
     if (known != null && known.schema.format() == TableSchema.Format.CSV) {
       try (var _ = ReaderMemory.reserveForDecoder(file)) {
         lineEnds =
             LineEnds.mergeEvidence(known.lineEnds, LineEnds.findEvidence(file, path, options));
         schema = readCsvSchema(file, LineEnds.applyEvidence(known.schema, lineEnds));
       }
-    } else {
-      schema = ShardReaders.inferSchema(file, options);
+    } else if (!ShardReaders.isParquet(file)) {
+      schema = CsvSchemaInference.inferSchema(file, options);
       if (schema != null && schema.csvDialect() != null) {
         lineEnds = LineEnds.findEvidence(file, path, options, schema.csvDialect());
-      } else if (schema != null && known != null) {
+      }
+    } else {
+      ShardReaders.checkParquetOptions(file, options);
+      ParquetSchemas.Description description = ParquetSchemas.describeFile(file);
+      schema = description.schema();
+      valuelessNames = description.valuelessNames();
+      if (known != null) {
         schema =
             InexactIntegers.markColumns(
                 file,
@@ -118,7 +129,12 @@ public record SchemaUnion(
         ? Optional.empty()
         : Optional.of(
             new SchemaUnion(
-                schema, path, lineEnds, List.of(), GeneratedNames.readNames(file, schema)));
+                schema,
+                path,
+                lineEnds,
+                List.of(),
+                GeneratedNames.readNames(file, schema),
+                valuelessNames));
   }
 
   private static @Nullable TableSchema readCsvSchema(DataFile file, TableSchema first) {
@@ -131,7 +147,47 @@ public record SchemaUnion(
 
   /** {@code unionByName} is {@code TableOptions.unionByName}. */
   public SchemaUnion merge(SchemaUnion other, boolean unionByName) {
-    return mergeRespelled(other.respellNames(schema.listNames()), unionByName);
+    SchemaUnion respelled = other.respellNames(schema.listNames());
+    SchemaUnion retyped = respelled.adoptTypes(this);
+    return adoptTypes(retyped).mergeAligned(retyped, unionByName);
+  }
+
+  /** Returns this union with the type of {@code other} for each column that has no value here. */
+  private SchemaUnion adoptTypes(SchemaUnion other) {
+    if (valuelessNames.isEmpty() || schema.equals(other.schema)) {
+      return this;
+    }
+    Map<String, DataType> otherTypes = new HashMap<>();
+    other.schema.columns().forEach(column -> otherTypes.put(column.name(), column.type()));
+    Set<String> names = Set.copyOf(valuelessNames);
+    Set<String> otherNames = Set.copyOf(other.valuelessNames);
+    List<TableColumn> columns = new ArrayList<>(schema.columns());
+    columns.replaceAll(column -> {
+      DataType type = otherTypes.get(column.name());
+      if (!names.contains(column.name()) || column.hasNestedValues()) {
+        return column;
+      }
+      if (other.schema.isStruct(column.name()) && !schema.hasStructFields(column.name())) {
+        return column.withType(DataType.of(DataType.Kind.NULL));
+      }
+      boolean keepsType =
+          type == null || (otherNames.contains(column.name()) && type.merge(column.type()) != null);
+      return keepsType ? column : column.withType(type);
+    });
+    return new SchemaUnion(
+        schema.withColumns(columns),
+        firstPath,
+        lineEnds,
+        convertedNames,
+        generatedNames,
+        valuelessNames);
+  }
+
+  /** Returns the columns of this union that have no value in either. */
+  private Stream<String> streamValuelessNames(SchemaUnion other) {
+    Set<String> valuedNames = new HashSet<>(other.schema.listNames());
+    other.valuelessNames.forEach(valuedNames::remove);
+    return valuelessNames.stream().filter(name -> !valuedNames.contains(name));
   }
 
   private SchemaUnion respellNames(List<String> tableNames) {
@@ -145,10 +201,11 @@ public record SchemaUnion(
             ColumnNames.respellNames(convertedNames, names),
             new GeneratedNames(
                 ColumnNames.respellNames(generatedNames.names(), names),
-                ColumnNames.respellNames(generatedNames.conflictingNames(), names)));
+                ColumnNames.respellNames(generatedNames.conflictingNames(), names)),
+            ColumnNames.respellNames(valuelessNames, names));
   }
 
-  private SchemaUnion mergeRespelled(SchemaUnion other, boolean unionByName) {
+  private SchemaUnion mergeAligned(SchemaUnion other, boolean unionByName) {
     LineEnds.Evidence mergedLineEnds = LineEnds.mergeEvidence(lineEnds, other.lineEnds);
     GeneratedNames mergedNames =
         generatedNames.mergeNames(schema, other.generatedNames, other.schema);
@@ -167,7 +224,10 @@ public record SchemaUnion(
             .flatMap(List::stream)
             .distinct()
             .toList(),
-        mergedNames);
+        mergedNames,
+        Stream.concat(streamValuelessNames(other), other.streamValuelessNames(this))
+            .distinct()
+            .toList());
   }
 
   /** The headers {@code x,x} and {@code x,x_2} match only if all files have the same columns. */

@@ -111,13 +111,17 @@ public final class ShardReaders {
     if (!isParquet(file)) {
       return CsvSchemaInference.inferSchema(file, options);
     }
+    checkParquetOptions(file, options);
+    return ParquetSchemas.readSchema(file);
+  }
+
+  static void checkParquetOptions(DataFile file, InputOptions options) {
     if (options.hasCsvOptions()) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
           file
               + " is Parquet; --delimiter, --no-header, --skip-lines, --skip-footer, --null-value, --quote, --escape, --encoding and --layout-rows apply only to CSV");
     }
-    return ParquetSchemas.readSchema(file);
   }
 
   /** Returns the columns of a shard of {@code table}; none if it has no header or no content. */

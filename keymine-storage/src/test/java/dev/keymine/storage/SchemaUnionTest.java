@@ -15,11 +15,13 @@ import dev.keymine.storage.spi.TableSource;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaUnionTest {
@@ -83,6 +85,45 @@ class SchemaUnionTest {
                     new TableColumn("owner", DataType.TEXT, null, TableColumn.Origin.SOME_FILES),
                     new TableColumn("Owner", DataType.TEXT, null, TableColumn.Origin.SOME_FILES)));
     assertThatThrownBy(() -> readLines(stored)).hasMessageContaining("create it again");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "NULL::DOUBLE|'a'|text|a",
+        "NULL::VARCHAR|0.5::DOUBLE|double|0.5",
+        "NULL::DOUBLE|9007199254740993|int64|9007199254740993",
+        "NULL::INTEGER|DATE '2027-01-09'|date|2027-01-09",
+        "NULL::TIMESTAMP|true|boolean|true"
+      })
+  void ignoresTheTypeOfAColumnWithoutValues(
+      String nullValue, String value, String expectedType, String expectedText) throws Exception {
+    writeParquet(
+        "1 id, " + nullValue + " v",
+        "2 id, NULL::UUID V",
+        "3 id, " + value + " v",
+        "4 id, TIME '10:00' v WHERE false");
+    for (int i = 0; i < files.size(); i++) {
+      Collections.rotate(files, 1);
+      TableSchema schema = inferSchema(false);
+      assertThat(schema.columns().getLast().type()).hasToString(expectedType);
+      assertThat(readLines(schema)).containsExactlyInAnyOrder("1,", "2,", "3," + expectedText);
+    }
+  }
+
+  @Test
+  void takesAColumnWithoutValuesForAStructOfNulls() throws Exception {
+    writeParquet("1 id, NULL::DOUBLE address", "2 id, {'city': 'a'} address");
+    assertThat(inferSchema(true).isStruct("address")).isTrue();
+    assertThat(readLines(inferSchema(true))).containsExactly("1,,", "2,,a");
+  }
+
+  @Test
+  void keepsTheTypeOfAColumnThatHasOneValue() throws Exception {
+    writeParquet("NULL::DOUBLE v UNION ALL SELECT 0.5", "NULL::VARCHAR v", "'a' v");
+    assertThat(inferSchema(false).columns().getFirst().type()).isEqualTo(DataType.MIXED);
   }
 
   private void writeCsv(String... texts) throws Exception {

@@ -61,8 +61,7 @@ final class RowLookup {
     columns = new ArrayList<>(request.schema().columns());
     for (int columnIndex : request.columnIndexes()) {
       TableColumn column = columns.get(columnIndex).markScanned();
-      columns.set(
-          columnIndex, column.unsupportedReason() == null ? column : findStoredColumn(column));
+      columns.set(columnIndex, column.isReadable() ? column : findStoredColumn(column));
       if (!columns.get(columnIndex).hasNestedValues()) {
         storedTypes.put(columnIndex, columns.get(columnIndex).type());
       }

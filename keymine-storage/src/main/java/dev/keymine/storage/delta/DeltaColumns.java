@@ -94,11 +94,15 @@ final class DeltaColumns {
           field.getMetadata().contains(LogActions.VOID_KEY)
               ? DataType.of(Kind.NULL)
               : findType(field.getDataType());
-      columns.add(
+      TableColumn column =
           type == null
               ? TableColumn.ofUnsupportedField(
                   name, "it is a list, map, variant or geometry", stored)
-              : TableColumn.ofField(name, type, stored));
+              : TableColumn.ofField(name, type, stored);
+      columns.add(
+          field.getDataType() instanceof StringType text && !text.isUTF8BinaryCollated()
+              ? column.markCollated(text.getCollationIdentifier().toString())
+              : column);
     }
   }
 

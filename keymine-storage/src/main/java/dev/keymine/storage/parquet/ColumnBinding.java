@@ -7,6 +7,7 @@ import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +17,16 @@ import org.jspecify.annotations.Nullable;
 record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConstant constant) {
   private static final ColumnBinding UNSUPPORTED = new ColumnBinding(null, null);
 
-  /** Binds the columns of plain files by name, and those of a table format by their fields. */
+  /**
+   * Binds the columns of plain files by name, and those of a table format by their fields.
+   *
+   * @param isValueless tells whether a leaf is NULL in every row, so that its type does not matter
+   */
   static List<ColumnBinding> bindColumns(
-      ParquetFooter footer, List<TableColumn> columns, List<ShardFile.Constant> constants) {
+      ParquetFooter footer,
+      List<TableColumn> columns,
+      List<ShardFile.Constant> constants,
+      Predicate<ParquetFooter.Leaf> isValueless) {
     List<ColumnBinding> bindings = new ArrayList<>();
     if (columns.getFirst().field() != null) {
       boolean byPosition =
@@ -26,33 +34,57 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
               && columns.stream()
                   .allMatch(column -> Objects.requireNonNull(column.field()).paths().isEmpty());
       for (TableColumn column : columns) {
-        if (column.unsupportedReason() != null && !column.hasNestedValues()) {
+        if (!column.isReadable() && !column.hasNestedValues()) {
           // A witness reads unscanned columns too, and would report an ambiguous one as damage.
           var _ = footer.findField(Objects.requireNonNull(column.field()));
         }
         bindings.add(
-            column.unsupportedReason() != null
-                ? UNSUPPORTED
-                : bindField(footer, column, constants, byPosition));
+            column.isReadable()
+                ? bindField(footer, column, constants, byPosition, isValueless)
+                : UNSUPPORTED);
       }
       return bindings;
     }
     List<ParquetFooter.Field> fields = footer.listFields(columns);
+    checkNoVariantFields(fields, columns);
     int[] fieldIndexes = ColumnNames.matchColumns(ParquetFooter.listNames(fields), columns);
     for (TableColumn column : columns) {
-      bindings.add(
-          column.unsupportedReason() != null
-              ? UNSUPPORTED
-              : bindStored(fields.get(fieldIndexes[bindings.size()]), column));
+      ParquetFooter.Field field = fields.get(fieldIndexes[bindings.size()]);
+      if (column.unsupportedReason() == null
+          && field.leaf() != null
+          && field.leaf().collation() != null) {
+        throw createOutdatedError(column.name(), "has the collation " + field.leaf().collation());
+      }
+      bindings.add(column.isReadable() ? bindStored(field, column, isValueless) : UNSUPPORTED);
     }
     return bindings;
+  }
+
+  /** A snapshot of release 0.4.0 has the two fields of a variant of Spark 4.0 as columns. */
+  private static void checkNoVariantFields(
+      List<ParquetFooter.Field> fields, List<TableColumn> columns) {
+    for (ParquetFooter.Field field : fields) {
+      String name = field.leaf() == null ? String.join(".", field.path()) : null;
+      if (name != null
+          && columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(name))
+          && columns.stream().anyMatch(column -> column.name().equals(name + ".metadata"))) {
+        throw createOutdatedError(name, "is a variant");
+      }
+    }
+  }
+
+  private static IllegalArgumentException createOutdatedError(String name, String property) {
+    return new IllegalArgumentException(
+        "column '%s' %s, which the snapshot does not record; create the snapshot again"
+            .formatted(name, property));
   }
 
   private static ColumnBinding bindField(
       ParquetFooter footer,
       TableColumn column,
       List<ShardFile.Constant> constants,
-      boolean byPosition) {
+      boolean byPosition,
+      Predicate<ParquetFooter.Leaf> isValueless) {
     StoredField field = Objects.requireNonNull(column.field());
     // Delta's partition columns are flat, and one named a.b has the key of the field b of a.
     boolean mayBePartition = field.id() >= 0 || field.paths().getFirst().size() == 1;
@@ -65,13 +97,18 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
         byPosition ? footer.findFieldByPosition(column, field.id()) : footer.findField(field);
     return stored == null
         ? new ColumnBinding(null, ColumnConstant.parseText(column.type(), field.defaultText()))
-        : bindStored(stored, column);
+        : bindStored(stored, column, isValueless);
   }
 
-  private static ColumnBinding bindStored(ParquetFooter.Field field, TableColumn column) {
+  private static ColumnBinding bindStored(
+      ParquetFooter.Field field, TableColumn column, Predicate<ParquetFooter.Leaf> isValueless) {
     if (field.leaf() == null) {
       throw new IllegalArgumentException(
           "column '%s' is nested, expected %s".formatted(column.name(), column.type()));
+    }
+    if (!ColumnConverter.canConvert(field.leaf(), column.type())
+        && isValueless.test(field.leaf())) {
+      return new ColumnBinding(null, ColumnConstant.parseText(column.type(), null));
     }
     return new ColumnBinding(
         new ColumnConverter(

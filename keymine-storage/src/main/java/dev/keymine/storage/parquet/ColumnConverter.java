@@ -42,9 +42,8 @@ final class ColumnConverter {
     column = leaf.column();
     this.target = new DataType(target.kind(), target.precision(), target.scale());
     calendar = leaf.calendar();
-    // A snapshot of release 0.1.0 records a duration as an integer.
-    source = target.kind() == Kind.DURATION ? leaf.type() : ParquetTypes.getType(column);
-    if (!ParquetTypes.canRead(this.target, source)) {
+    source = getSourceType(leaf, target);
+    if (!canConvert(leaf, target)) {
       throw new IllegalArgumentException(
           "column '%s' is %s, expected %s".formatted(column.name(), source, target));
     }
@@ -61,6 +60,17 @@ final class ColumnConverter {
         column.logicalType() instanceof LogicalType.IntType type && !type.isSigned()
             ? 0xffffffffL
             : -1L;
+  }
+
+  static boolean canConvert(ParquetFooter.Leaf leaf, DataType target) {
+    return ParquetTypes.canRead(
+        new DataType(target.kind(), target.precision(), target.scale()),
+        getSourceType(leaf, target));
+  }
+
+  /** A snapshot of release 0.1.0 records a duration as an integer. */
+  private static DataType getSourceType(ParquetFooter.Leaf leaf, DataType target) {
+    return target.kind() == Kind.DURATION ? leaf.type() : ParquetTypes.getType(leaf.column());
   }
 
   ColumnSchema getColumn() {

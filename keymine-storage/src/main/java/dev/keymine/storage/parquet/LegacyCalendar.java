@@ -15,7 +15,7 @@ import java.util.TimeZone;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calendar in which Spark 2, and later versions in their legacy mode, store dates and
+ * The calendar in which Hive, Spark 2, and later versions in their legacy mode, store dates and
  * timestamps: Julian before 1582, and with the offsets of {@link TimeZone}, which has none from
  * before 1900. Rebasing keeps a value's local date and time in {@code zoneId}, as Spark does on
  * read.
@@ -34,10 +34,12 @@ record LegacyCalendar(String zoneId) {
       Map<String, String> metadata, ColumnSchema column, DataType type) {
     String version = metadata.get(KEY_PREFIX + "version");
     boolean int96 = column.type() == PhysicalType.INT96;
+    if (version == null) {
+      return findHiveCalendar(metadata, int96, type);
+    }
     boolean legacy =
-        version != null
-            && (version.matches(int96 ? "([0-2]|3\\.0)\\..*" : "[0-2]\\..*")
-                || metadata.containsKey(KEY_PREFIX + (int96 ? "legacyINT96" : "legacyDateTime")));
+        version.matches(int96 ? "([0-2]|3\\.0)\\..*" : "[0-2]\\..*")
+            || metadata.containsKey(KEY_PREFIX + (int96 ? "legacyINT96" : "legacyDateTime"));
     if (!legacy) {
       return null;
     }
@@ -47,6 +49,27 @@ record LegacyCalendar(String zoneId) {
           new LegacyCalendar(metadata.getOrDefault(KEY_PREFIX + "timeZone", "UTC"));
       default -> null;
     };
+  }
+
+  /**
+   * Only Hive writes {@code writer.date.proleptic}. Its value applies to dates: an INT96 always has
+   * a Julian day, and an INT64 timestamp never.
+   */
+  private static @Nullable LegacyCalendar findHiveCalendar(
+      Map<String, String> metadata, boolean int96, DataType type) {
+    String proleptic = metadata.get("writer.date.proleptic");
+    if (proleptic == null) {
+      return null;
+    }
+    if (int96) {
+      return new LegacyCalendar(
+          Boolean.parseBoolean(metadata.get("writer.zone.conversion.legacy"))
+              ? metadata.getOrDefault("writer.time.zone", "UTC")
+              : "UTC");
+    }
+    return type.kind() == DataType.Kind.DATE && !Boolean.parseBoolean(proleptic)
+        ? new LegacyCalendar("UTC")
+        : null;
   }
 
   /** Returns the seconds that rebasing adds to the stored {@code epochSecond}. */

@@ -42,8 +42,13 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
    * A column with at most one value in each row.
    *
    * @param calendar null for the proleptic Gregorian calendar
+   * @param collation null if text is compared as bytes
    */
-  record Leaf(ColumnSchema column, DataType type, @Nullable LegacyCalendar calendar) {}
+  record Leaf(
+      ColumnSchema column,
+      DataType type,
+      @Nullable LegacyCalendar calendar,
+      @Nullable String collation) {}
 
   static ParquetFooter readFooter(VerifiedFile file) throws IOException {
     FileMetaData metadata = ParquetMetadataReader.readMetadata(file);
@@ -75,12 +80,14 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
     private final Iterator<SchemaElement> elements;
     private final Map<String, String> keyValues;
     private final Map<List<String>, Integer> durationScales;
+    private final SparkSchema sparkSchema;
     private final List<Field> fields = new ArrayList<>();
 
-    FieldCollector(FileMetaData metadata) {
+    FieldCollector(FileMetaData metadata) throws IOException {
       schema = FileSchema.fromSchemaElements(metadata.schema());
       elements = metadata.schema().listIterator(1);
       keyValues = metadata.keyValueMetadata();
+      sparkSchema = SparkSchema.parseMetadata(keyValues);
       String arrowSchema = keyValues.get(ArrowDurations.METADATA_KEY);
       durationScales = arrowSchema == null ? Map.of() : ArrowDurations.parseScales(arrowSchema);
     }
@@ -98,7 +105,10 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
         boolean repeated = node.maxRepetitionLevel() > 0;
         if (!repeated && node instanceof SchemaNode.PrimitiveNode leaf) {
           fields.add(new Field(path, id, createLeaf(schema.getColumn(leaf.columnIndex()), path)));
-        } else if (!repeated && node instanceof SchemaNode.GroupNode group && group.isStruct()) {
+        } else if (!repeated
+            && node instanceof SchemaNode.GroupNode group
+            && group.isStruct()
+            && !sparkSchema.variantPaths().contains(path)) {
           collectChildren(group, path);
         } else {
           fields.add(new Field(path, id, null));
@@ -116,7 +126,8 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
       }
     }
 
-    private Leaf createLeaf(ColumnSchema column, List<String> path) {
+    private Leaf createLeaf(ColumnSchema stored, List<String> path) {
+      ColumnSchema column = ParquetTypes.dropInvalidAnnotation(stored);
       DataType type = ParquetTypes.getType(column);
       Integer scale = durationScales.get(path);
       return new Leaf(
@@ -124,7 +135,8 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
           scale != null && type.kind() == DataType.Kind.INT64
               ? new DataType(DataType.Kind.DURATION, 0, scale)
               : type,
-          LegacyCalendar.findCalendar(keyValues, column, type));
+          LegacyCalendar.findCalendar(keyValues, column, type),
+          type.equals(DataType.TEXT) ? sparkSchema.collations().get(path) : null);
     }
   }
 

@@ -18,23 +18,42 @@ import java.util.function.ToIntFunction;
 public final class ParquetSchemas {
   private ParquetSchemas() {}
 
+  /** The schema of a file, and the columns that are NULL in all its rows. */
+  public record Description(TableSchema schema, List<String> valuelessNames) {}
+
   public static TableSchema readSchema(DataFile data) {
-    try (VerifiedFile file = new VerifiedFile(data)) {
-      List<ParquetFooter.Field> fields =
-          file.decodePart("footer", () -> ParquetFooter.readFooter(file).fields());
-      List<TableColumn> columns = listColumns(fields);
-      InputErrors.checkColumnCount(data, columns.size());
-      return TableSchema.ofParquet(columns)
-          .withPaths(fields.stream().map(ParquetFooter.Field::path).toList());
+    return createSchema(data, readFooter(data));
+  }
+
+  public static Description describeFile(DataFile data) {
+    ParquetFooter footer = readFooter(data);
+    TableSchema schema = createSchema(data, footer);
+    List<String> valuelessNames = new ArrayList<>();
+    for (int i = 0; i < footer.fields().size(); i++) {
+      ParquetFooter.Leaf leaf = footer.fields().get(i).leaf();
+      if (leaf != null && ValuelessColumns.isValueless(data, footer, leaf)) {
+        valuelessNames.add(schema.columns().get(i).name());
+      }
     }
+    return new Description(schema, valuelessNames);
+  }
+
+  private static ParquetFooter readFooter(DataFile data) {
+    try (VerifiedFile file = new VerifiedFile(data)) {
+      return file.decodePart("footer", () -> ParquetFooter.readFooter(file));
+    }
+  }
+
+  private static TableSchema createSchema(DataFile data, ParquetFooter footer) {
+    List<TableColumn> columns = listColumns(footer.fields());
+    InputErrors.checkColumnCount(data, columns.size());
+    return TableSchema.ofParquet(columns)
+        .withPaths(footer.fields().stream().map(ParquetFooter.Field::path).toList());
   }
 
   /** Returns the names of the columns, which may be empty or repeated. */
   public static List<String> readStoredNames(DataFile data) {
-    try (VerifiedFile file = new VerifiedFile(data)) {
-      return ParquetFooter.listNames(
-          file.decodePart("footer", () -> ParquetFooter.readFooter(file).fields()));
-    }
+    return ParquetFooter.listNames(readFooter(data).fields());
   }
 
   public static boolean isWrittenByIceberg(DataFile data) {
@@ -82,7 +101,11 @@ public final class ParquetSchemas {
                 ? file.decodePart("footer", () -> footer.findField(stored))
                 : fieldIndex < 0 ? null : footer.fields().get(fieldIndex);
         descriptions[i] =
-            field == null || field.leaf() == null ? 0 : describe.applyAsInt(field.leaf().column());
+            field == null
+                    || field.leaf() == null
+                    || !ColumnConverter.canConvert(field.leaf(), column.type())
+                ? 0
+                : describe.applyAsInt(field.leaf().column());
       }
       return descriptions;
     }
@@ -115,14 +138,18 @@ public final class ParquetSchemas {
     };
   }
 
-  private static List<TableColumn> listColumns(List<ParquetFooter.Field> fields) {
+  static List<TableColumn> listColumns(List<ParquetFooter.Field> fields) {
     List<TableColumn> columns = new ArrayList<>();
     for (String name : TableColumn.makeNamesUnique(ParquetFooter.listNames(fields))) {
       ParquetFooter.Leaf leaf = fields.get(columns.size()).leaf();
-      columns.add(
+      TableColumn column =
           leaf == null
               ? new TableColumn(name, DataType.NESTED, "it is a list, map or variant")
-              : new TableColumn(name, leaf.type(), null));
+              : new TableColumn(name, leaf.type(), null);
+      columns.add(
+          leaf == null || leaf.collation() == null
+              ? column
+              : column.markCollated(leaf.collation()));
     }
     return columns;
   }
@@ -131,13 +158,14 @@ public final class ParquetSchemas {
   public static TableColumn mergeColumns(TableColumn first, TableColumn second, String source) {
     TableColumn.Origin origin =
         first.origin() == TableColumn.Origin.EVERY_FILE ? second.origin() : first.origin();
-    if (first.unsupportedReason() != null || second.unsupportedReason() != null) {
-      TableColumn column = first.unsupportedReason() != null ? first : second;
+    if (!first.isReadable() || !second.isReadable()) {
+      TableColumn column = first.isReadable() ? second : first;
       return new TableColumn(column.name(), column.type(), column.unsupportedReason(), origin);
     }
     DataType type = first.type().merge(second.type());
     return type != null
-        ? new TableColumn(first.name(), type, null, origin)
+        ? new TableColumn(
+            first.name(), type, (first.hasCollation() ? first : second).unsupportedReason(), origin)
         : new TableColumn(
             first.name(),
             DataType.MIXED,

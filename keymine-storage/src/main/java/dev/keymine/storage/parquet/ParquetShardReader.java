@@ -70,7 +70,15 @@ public final class ParquetShardReader implements ShardReader {
       footer = file.decodePart("footer", () -> ParquetFooter.readFooter(file));
       bindings =
           file.decodePart(
-              "footer", () -> ColumnBinding.bindColumns(footer, columns, shard.constants()));
+              "footer",
+              () ->
+                  ColumnBinding.bindColumns(
+                      footer,
+                      columns,
+                      shard.constants(),
+                      leaf ->
+                          ValuelessColumns.mayBeValueless(footer, leaf)
+                              && !ValuelessColumns.hasValues(data, shard, footer, leaf)));
       long rowCount = file.decodePart("footer", this::selectRowGroups);
       maxSplitRowCount =
           Math.clamp(

@@ -11,6 +11,43 @@ import java.util.Objects;
 final class ParquetTypes {
   private ParquetTypes() {}
 
+  /** The format tells readers to ignore a logical type that cannot annotate the physical one. */
+  static ColumnSchema dropInvalidAnnotation(ColumnSchema column) {
+    return hasValidAnnotation(column)
+        ? column
+        : new ColumnSchema(
+            column.fieldPath(),
+            column.type(),
+            column.repetitionType(),
+            column.typeLength(),
+            column.columnIndex(),
+            column.maxDefinitionLevel(),
+            column.maxRepetitionLevel(),
+            null);
+  }
+
+  private static boolean hasValidAnnotation(ColumnSchema column) {
+    boolean isInt32 = column.type() == PhysicalType.INT32;
+    boolean isInt64 = column.type() == PhysicalType.INT64;
+    boolean isFixed = column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY;
+    boolean isBytes = isFixed || column.type() == PhysicalType.BYTE_ARRAY;
+    int fixedBytes = isFixed ? Objects.requireNonNullElse(column.typeLength(), 0) : 0;
+    return switch (column.logicalType()) {
+      // Text of a fixed length is compared as the same bytes with or without its annotation.
+      case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ -> isBytes;
+      case LogicalType.UuidType _ -> fixedBytes == 16;
+      case LogicalType.IntervalType _ -> fixedBytes == 12;
+      case LogicalType.Float16Type _ -> fixedBytes == 2;
+      case LogicalType.DateType _ -> isInt32;
+      case LogicalType.IntType type -> type.bitWidth() == Long.SIZE ? isInt64 : isInt32;
+      case LogicalType.DecimalType _ -> isInt32 || isInt64 || isBytes;
+      case LogicalType.TimeType type ->
+          type.unit() == LogicalType.TimeUnit.MILLIS ? isInt32 : isInt64;
+      case LogicalType.TimestampType _ -> isInt64 || fixedBytes == 12;
+      case null, default -> true;
+    };
+  }
+
   static DataType getType(ColumnSchema column) {
     return switch (column.logicalType()) {
       case LogicalType.NullType _ -> DataType.of(Kind.NULL);

@@ -22,6 +22,7 @@ public record TableColumn(
     Origin origin,
     @Nullable StoredField field) {
   private static final String MISSING_PREFIX = "it is missing from ";
+  private static final String COLLATION_PREFIX = "it has the collation ";
   private static final String UNSCANNED_REASON = "the snapshot has not scanned it";
 
   /** Where the values of a column are stored. */
@@ -67,6 +68,29 @@ public record TableColumn(
     return UNSCANNED_REASON.equals(unsupportedReason)
         ? new TableColumn(name, type, null, origin, field)
         : this;
+  }
+
+  /** Returns this column as one whose equality is that of {@code collation}, and so unsupported. */
+  public TableColumn markCollated(String collation) {
+    return new TableColumn(
+        name,
+        type,
+        COLLATION_PREFIX + collation + ", under which different bytes can be equal",
+        origin,
+        field);
+  }
+
+  public boolean hasCollation() {
+    return unsupportedReason != null && unsupportedReason.startsWith(COLLATION_PREFIX);
+  }
+
+  /** Returns whether a reader returns the values in {@link #type}, if only for a listing. */
+  public boolean isReadable() {
+    return unsupportedReason == null || hasCollation();
+  }
+
+  public TableColumn withType(DataType newType) {
+    return new TableColumn(name, newType, unsupportedReason, origin, field);
   }
 
   /** Returns whether the column is a list, a map or a variant, whose values are never read. */

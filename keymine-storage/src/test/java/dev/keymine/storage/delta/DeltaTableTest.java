@@ -39,6 +39,11 @@ class DeltaTableTest {
         "date|DATE '1582-10-14'|'org.apache.spark.version': '2.4.8'|1582-10-04",
         "date|DATE '1582-10-15'|" + LEGACY + "|1582-10-15",
         "date|DATE '1582-10-14'|'org.apache.spark.version': '3.0.0'|1582-10-14",
+        "date|DATE '1970-01-01' - 719164|'writer.date.proleptic': 'false'|0001-01-01",
+        "date|DATE '1582-10-14'|'writer.date.proleptic': 'false'|1582-10-04",
+        "date|DATE '1582-10-14'|'writer.date.proleptic': 'true'|1582-10-14",
+        "timestamp_ntz|TIMESTAMP '1500-01-10 12:00:00'|'writer.date.proleptic': 'false'|1500-01-10T12:00:00",
+        "string|NULL::DOUBLE|a: ''|``",
         "timestamp|TIMESTAMPTZ '1500-01-10 12:00:00.5+00'|" + LEGACY + "|1500-01-01T12:00:00.5Z",
         "timestamp|TIMESTAMPTZ '1850-01-01 00:00:00+00'|"
             + LEGACY
@@ -179,6 +184,19 @@ class DeltaTableTest {
     addRow(3, "");
     Files.copy(getLogFile(1, "json"), getLogFile(1, "%020d.compacted.json".formatted(2)));
     assertThat(readLines(null, null)).containsExactlyInAnyOrder("1,", "2,", "3,");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"spark.UTF8_LCASE,1", "icu.en_US.75.1,1", "spark.UTF8_BINARY,'1,x'"})
+  void comparesNoTextThatHasACollation(String collation, String expected) throws Exception {
+    createTable(
+        "'minReaderVersion':1,'minWriterVersion':7,'writerFeatures':['collations']",
+        formatFields("string")
+            .replaceFirst("\\{}}$", "{'__COLLATIONS':{'v':'" + collation + "'}}}"),
+        "'v'",
+        "");
+    addRow(1, "'v':'x'");
+    assertThat(readLines(null, null)).containsExactly(expected);
   }
 
   @Test
