@@ -8,6 +8,7 @@ import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.RowBatch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class CsvBody implements AutoCloseable {
   private final DataFile file;
   private final TextInput input;
   private final CsvChunker chunker;
+  private final List<String> typeRow;
   private List<String> header = List.of();
   private long headerLineNumber;
   private long precedingLineCount;
@@ -31,6 +33,7 @@ final class CsvBody implements AutoCloseable {
     chunker = new CsvChunker(input, CsvSyntax.of(dialect));
     try {
       readHeader(dialect);
+      typeRow = peekTypeRow(dialect);
     } catch (RuntimeException e) {
       chunker.close();
       throw e instanceof OversizedRecordException oversized
@@ -74,6 +77,37 @@ final class CsvBody implements AutoCloseable {
   /** Returns the names as the file has them; none if it has no header or no content. */
   List<String> getHeader() {
     return header;
+  }
+
+  /** Returns the fields of the file's {@link TypeRow}, or none. That row is not consumed. */
+  List<String> getTypeRow() {
+    return typeRow;
+  }
+
+  private List<String> peekTypeRow(CsvDialect dialect) {
+    if (header.isEmpty()
+        || dialect.layoutRows() == CsvDialect.LayoutRows.KEEP
+        || (file instanceof CsvRange range && range.startOffset() > 0)) {
+      return List.of();
+    }
+    List<List<String>> rows = new ArrayList<>();
+    try {
+      Chunk chunk = chunker.readChunk(CsvChunker.allocateBuffer(HEADER_BUFFER_BYTES));
+      if (chunk == null) {
+        return List.of();
+      }
+      chunker.unread(chunk, 0);
+      RecordScanner scanner = new RecordScanner(chunk, CsvSyntax.of(dialect));
+      while (rows.size() < 2 && scanner.hasRecord()) {
+        List<String> fields = scanner.readRecord();
+        if (!fields.isEmpty()) {
+          rows.add(fields);
+        }
+      }
+    } catch (MalformedRecordException _) {
+      // The parser reports it with its line.
+    }
+    return TypeRow.isFirstOf(rows) ? rows.getFirst() : List.of();
   }
 
   KeymineException createHeaderError(String cause) {

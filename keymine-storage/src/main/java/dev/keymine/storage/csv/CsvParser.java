@@ -30,6 +30,7 @@ final class CsvParser implements RowBatch {
   private final boolean checksMultilineFields;
   private final boolean checksLayoutRows;
   private final byte @Nullable [] lastName;
+  private final boolean hasTypeRow;
   private final int fieldCount;
   private final byte delimiter;
   private final byte[] nullToken;
@@ -78,6 +79,7 @@ final class CsvParser implements RowBatch {
     checksLayoutRows = dialect.layoutRows() != CsvDialect.LayoutRows.KEEP;
     List<String> header = validation.getHeader();
     lastName = header.isEmpty() ? null : header.getLast().getBytes(StandardCharsets.UTF_8);
+    hasTypeRow = !validation.getTypeRow().isEmpty();
     specialBytes = new SpecialByteIndex(delimiter);
     batchRowCount =
         Math.clamp(BATCH_FIELD_COUNT / fieldCount, MIN_BATCH_ROW_COUNT, MAX_BATCH_ROW_COUNT);
@@ -232,7 +234,7 @@ final class CsvParser implements RowBatch {
     if (end - start < fieldCount) {
       return validation.shouldSkipEmptyRows();
     }
-    boolean isOmitted = isHeaderOrUnderline(start);
+    boolean isOmitted = isHeaderOrUnderline(start) || (hasTypeRow && matchesTypeRow(start));
     if (!isOmitted && data[start] == BYTE_ORDER_MARK_FIRST_BYTE) {
       validation.checkByteOrderMark(formatField(getOffsetIndex(rowCount, 0)), start);
     }
@@ -267,6 +269,16 @@ final class CsvParser implements RowBatch {
       values.add(value);
     }
     return validation.shouldSkipRow(values, recordStart);
+  }
+
+  private boolean matchesTypeRow(int recordStart) {
+    List<String> types = validation.getTypeRow();
+    for (int i = 0; i < fieldCount; i++) {
+      if (i == types.size() || !formatField(getOffsetIndex(rowCount, i)).equals(types.get(i))) {
+        return false;
+      }
+    }
+    return validation.shouldSkipRow(types, recordStart);
   }
 
   private MalformedRecordException createFieldCountError(int start, int end, int actualFieldCount) {

@@ -85,13 +85,21 @@ public final class CsvRanges {
     try {
       return plain
           && !CsvShardReader.readColumnNames(new CsvRange(file, header.length(), 0, 0), dialect)
-              .isEmpty();
+              .isEmpty()
+          && !hasTypeRow(file, dialect);
     } catch (KeymineException e) {
       if (e.getCode() != ErrorCode.INVALID_INPUT) {
         throw e;
       }
       // A quoted name continues on the second line.
       return false;
+    }
+  }
+
+  /** A later range would not know that row, which a concatenated file repeats. */
+  private static boolean hasTypeRow(DataFile file, CsvDialect dialect) {
+    try (CsvBody body = new CsvBody(file, dialect, 0)) {
+      return !body.getTypeRow().isEmpty();
     }
   }
 

@@ -111,6 +111,17 @@ record CsvSample(byte delimiter, List<Row> rows, @Nullable KeymineException erro
     return count;
   }
 
+  /** Returns this sample without the {@link TypeRow} below the row at {@code headerIndex}. */
+  CsvSample dropTypeRow(int headerIndex) {
+    List<Row> body = rows.subList(headerIndex + 1, Math.min(rows.size(), headerIndex + 3));
+    if (!TypeRow.isFirstOf(body.stream().map(Row::fields).toList())) {
+      return this;
+    }
+    List<Row> remaining = new ArrayList<>(rows);
+    remaining.remove(headerIndex + 1);
+    return new CsvSample(delimiter, remaining, error);
+  }
+
   CsvSample dropRows(int count) {
     return new CsvSample(delimiter, rows.subList(count, rows.size()), error);
   }

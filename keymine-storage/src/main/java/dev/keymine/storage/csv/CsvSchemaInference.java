@@ -48,6 +48,12 @@ public final class CsvSchemaInference {
     }
     checkText(file, sample.rows().getFirst());
     boolean header = !Boolean.FALSE.equals(options.header());
+    if (header && options.layoutRows() != CsvDialect.LayoutRows.KEEP) {
+      // The reader refuses or omits that row, in every file.
+      sample =
+          sample.dropTypeRow(
+              options.skipLineCount() < 0 ? TitleRows.findHeaderCandidate(sample) : 0);
+    }
     if (header && options.skipLineCount() < 0) {
       int titleRowCount = TitleRows.countTitleRows(file, sample);
       if (options.header() == null) {

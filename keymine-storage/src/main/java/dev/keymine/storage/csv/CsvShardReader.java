@@ -59,7 +59,11 @@ public final class CsvShardReader implements ShardReader {
     fieldIndexes = matchHeader(header, schema);
     validation =
         new RowValidation(
-            file, dialect, header, header.isEmpty() ? fieldIndexes.length : header.size());
+            file,
+            dialect,
+            header,
+            body.getTypeRow(),
+            header.isEmpty() ? fieldIndexes.length : header.size());
     totalsRow = new TotalsRow(CsvSyntax.of(dialect).delimiter());
     splitBytes = chooseSplitBytes(body.getMeanLineBytes(), sizing);
   }

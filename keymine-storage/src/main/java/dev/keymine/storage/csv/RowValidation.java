@@ -24,6 +24,7 @@ final class RowValidation {
   private final DataFile file;
   private final CsvDialect dialect;
   private final List<String> header;
+  private final List<String> typeRow;
   private final int fieldCount;
   private final Decision unquotedReading = new Decision(this::tryUnquotedReadings);
   private final Decision padding = new Decision(this::findPadding);
@@ -66,8 +67,14 @@ final class RowValidation {
     }
   }
 
-  /** {@code header} has the names as the file has them, or none. */
-  RowValidation(DataFile file, CsvDialect dialect, List<String> header, int fieldCount) {
+  /** {@code header} has the names as the file has them, and {@code typeRow} its types, or none. */
+  RowValidation(
+      DataFile file,
+      CsvDialect dialect,
+      List<String> header,
+      List<String> typeRow,
+      int fieldCount) {
+    this.typeRow = typeRow;
     this.file = file;
     this.dialect = dialect;
     this.header = header;
@@ -80,6 +87,10 @@ final class RowValidation {
 
   List<String> getHeader() {
     return header;
+  }
+
+  List<String> getTypeRow() {
+    return typeRow;
   }
 
   int getFieldCount() {
@@ -110,13 +121,15 @@ final class RowValidation {
   }
 
   /**
-   * Returns whether the record at {@code offset} repeats or underlines the header.
+   * Returns whether the record at {@code offset} repeats or underlines the header, or names its
+   * types.
    *
    * @throws MalformedRecordException if it does, and no option says whether it is data
    */
   boolean shouldSkipRow(List<String> fields, int offset) {
     boolean repeated = isHeader(fields, header);
-    if (!repeated && !isUnderline(fields, header)) {
+    boolean hasTypes = fields.equals(typeRow);
+    if (!repeated && !hasTypes && !isUnderline(fields, header)) {
       return false;
     }
     if (dialect.layoutRows() == LayoutRows.SKIP) {
@@ -125,7 +138,10 @@ final class RowValidation {
     throw new MalformedRecordException(
         offset,
         "the row %s; pass --layout-rows skip to omit such rows, or --layout-rows keep if they are data"
-            .formatted(repeated ? "repeats the header" : "has only dashes"));
+            .formatted(
+                repeated
+                    ? "repeats the header"
+                    : hasTypes ? "has only the names of types" : "has only dashes"));
   }
 
   /** Refuses the record at {@code offset} if its unquoted {@code firstField} starts a file. */
@@ -186,7 +202,7 @@ final class RowValidation {
     CsvDialect other = dialect.createUnchecked(quote, escape);
     CsvParser parser =
         new CsvParser(
-            new RowValidation(file, other, header, fieldCount),
+            new RowValidation(file, other, header, List.of(), fieldCount),
             IntStream.range(0, fieldCount).toArray());
     try (CsvBody body = new CsvBody(file, other, 0)) {
       return body.getHeader().equals(header) && body.parseUntilError(parser, consumer) == null;

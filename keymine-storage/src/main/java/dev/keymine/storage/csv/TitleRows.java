@@ -6,23 +6,11 @@ import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** Finds the rows above a header that are not part of the table. */
 final class TitleRows {
   private static final int MAX_HEADER_ROW_COUNT = 4;
   private static final int MIN_BODY_ROW_COUNT = 3;
-
-  /** As in the second row of ClickHouse's formats {@code ...WithNamesAndTypes}. */
-  private static final Pattern CLICKHOUSE_TYPE =
-      Pattern.compile(
-          "String|UUID|IPv[46]|Bool|JSON|Nothing|Dynamic|Date(32|Time)?|U?Int\\d+|B?Float\\d+|Point|Ring|(Multi)?(LineString|Polygon)"
-              + "|(LowCardinality|Nullable|FixedString|Enum\\d+|Decimal\\d*|(Date)?Time(64)?|Array|Tuple|Map|Nested|Variant|JSON|(Simple)?AggregateFunction)\\(.*\\)",
-          Pattern.DOTALL);
-
-  private static final Pattern SQL_TYPE =
-      Pattern.compile(
-          "(?i)string|text|uuid|n?(var)?char2?(\\(\\w+\\))?|character varying(\\(\\d+\\))?");
 
   private TitleRows() {}
 
@@ -193,9 +181,6 @@ final class TitleRows {
 
   /** Returns the index of the last row of the header that starts {@code table}. */
   private static int findLastHeaderRow(CsvSample table) {
-    if (hasTypeNames(table, 1) && !hasTypeNames(table, 2)) {
-      return 1;
-    }
     int lastIndex = 0;
     for (int i = 1; i < Math.min(MAX_HEADER_ROW_COUNT, table.rows().size() - 1); i++) {
       if (continuesHeader(table.rows().get(lastIndex), table.dropRows(i))) {
@@ -222,19 +207,6 @@ final class TitleRows {
             + (lacksIdentifier(body.rows()) ? 1 : 0);
     return traitCount > 1
         || (traitCount == 1 && HeaderEvidence.collectEvidence(body).suggestsHeader());
-  }
-
-  private static boolean hasTypeNames(CsvSample table, int rowIndex) {
-    if (rowIndex >= table.rows().size()) {
-      return false;
-    }
-    List<String> fields = table.rows().get(rowIndex).fields();
-    // A single word such as "text" is an ordinary value.
-    return fields.size() == table.rows().getFirst().fieldCount()
-        && fields.stream()
-            .allMatch(field ->
-                CLICKHOUSE_TYPE.matcher(field).matches()
-                    || (fields.size() > 1 && SQL_TYPE.matcher(field).matches()));
   }
 
   private static boolean hasNumber(Row row) {
@@ -268,10 +240,8 @@ final class TitleRows {
 
   /** Returns the advice for the case that the first row of {@code table} only ends the header. */
   private static String describeContinuation(CsvSample table) {
-    int lineNumber = table.rows().getFirst().lineIndex() + 1;
-    return "; if line %d has units, types or subheadings, delete it to keep the names above it, or pass --skip-lines %d --no-header to read the data without names"
-        .formatted(
-            lineNumber, table.rows().size() > 1 ? table.rows().get(1).lineIndex() : lineNumber);
+    return "; if line %d has units or subheadings, delete it to keep the names above it, or pass --skip-lines %d --no-header to read the data without names"
+        .formatted(table.rows().getFirst().lineIndex() + 1, table.rows().get(1).lineIndex());
   }
 
   /** Either {@code upper} or the first row of {@code table} is the header. */

@@ -46,7 +46,9 @@ public record CsvDialect(
     MYSQL
   }
 
-  /** The treatment of repeated headers, rows of dashes, and rows of delimiters alone. */
+  /**
+   * The treatment of repeated headers, rows of dashes or type names, and rows of delimiters alone.
+   */
   public enum LayoutRows {
     /** Refuses a file that has two readings. */
     AUTO,

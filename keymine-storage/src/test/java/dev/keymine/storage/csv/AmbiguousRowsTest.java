@@ -88,6 +88,22 @@ class AmbiguousRowsTest {
   }
 
   @Test
+  void skipsOrKeepsTheRowOfTypeNames() throws IOException {
+    Path file = writeFile("id,site\nUInt32,String\n1,a\n2,b\n3,c\n".repeat(2));
+    assertThatThrownBy(() -> readRows(file)).hasMessageContainingAll("line 2", "names of types");
+    assertThat(readRows(file, 0, null, LayoutRows.SKIP)).hasSize(6).startsWith(List.of("1", "a"));
+    assertThat(readRows(file, 0, null, LayoutRows.KEEP)).hasSize(9);
+  }
+
+  @Test
+  void refusesARowOfTypeNamesInALaterShard() throws IOException {
+    TableSchema schema = TestTables.inferSchema(writeFile("code,site\na,north\n"));
+    Path typed = writeFile("code,site\nString,String\nb,south\n");
+    assertThatThrownBy(() -> TestTables.readRows(typed, schema))
+        .hasMessageContaining("names of types");
+  }
+
+  @Test
   void refusesAFileWithRowsInTwoCharacterSets() throws IOException {
     Path file =
         writeBytes("id,city\n1,K\u00c3\u00b6ln\n" + "2,Oslo\n".repeat(100) + "3,K\u00f6ln\n");

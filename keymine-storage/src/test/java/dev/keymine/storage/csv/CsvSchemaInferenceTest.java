@@ -71,10 +71,10 @@ class CsvSchemaInferenceTest {
               Region,Sales,,Cost,/,2019,2020,2019,2020/north,5,6,7,8/south,1,2,3,4/ | --skip-lines 1
               Contact,,Opinion/Name,Firm,Response/Ann,Acme,Yes/Bo,Bolt,No/ | --skip-lines 1
               Start,Q1/Start date,Do you cycle?/{startDate},{QID1}/2027-01-05,Yes/2027-01-06,No/ | --skip-lines 2
-              code,site/String,LowCardinality(Nullable(String))/a,north/b,south/ | line 2 has units, types
-              "id","kind"/"UUID","Enum8('a' = 1, 'b' = 2)"/ | --skip-lines 2 --no-header
-              code/String/a/b/ | line 2 has units, types
-              code,site/text,VARCHAR(20)/a,north/ | line 2 has units, types
+              code,site/String,LowCardinality(Nullable(String))/a,north/b,south/ | line 2: the row has only the names of types
+              "id","kind"/"UUID","Enum8('a' = 1, 'b' = 2)"/ | --layout-rows skip
+              code/String/a/b/ | line 2: the row has only the names of types
+              code,site/text,VARCHAR(20)/a,north/ | line 2: the row has only the names of types
               Ann,,/Bo,unknown,pending/Cy,5,7/Di,6,8/ | line 1 could be a title or data
               Ann,,/Bo,Oslo,Norway/Cy,Lima,Peru/ | --skip-lines 1 if line 2 is the header, or --no-header
               depth,mass/m,kg/1,2/3,4/ | --skip-lines 1
