@@ -89,7 +89,8 @@ final class DeltaColumns {
                   : List.of(logicalPath, path),
               null,
               isChar(field),
-              getIntegerWidth(field.getDataType()));
+              getIntegerWidth(field.getDataType()),
+              /* honorsFeatures= */ true);
       DataType type =
           field.getMetadata().contains(LogActions.VOID_KEY)
               ? DataType.of(Kind.NULL)

@@ -1,5 +1,7 @@
 package dev.keymine.storage.delta;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.storage.lake.PartitionFilter;
 import dev.keymine.storage.lake.TablePaths;
 import dev.keymine.storage.spi.DeleteFile;
@@ -173,7 +175,8 @@ public final class DeltaTable implements TableSource {
         long cardinality = vector == null ? 0 : vector.getCardinality();
         tableBytes += action.getSize();
         deletedRowCount += cardinality;
-        if (filter.acceptsFile(paths.directory(), values::get)) {
+        if (filter.acceptsFile(
+            paths.directory(), name -> values.get(requireNoCollation(name, partitionColumns)))) {
           Long rowCount = findRecordCount(action);
           files.add(
               new AddedFile(
@@ -197,6 +200,19 @@ public final class DeltaTable implements TableSource {
                     "numDeletedRecordsOpt",
                     deletedRowCount)));
     return files;
+  }
+
+  /** Returns {@code name}, unless {@code --where} would compare its column's bytes wrongly. */
+  private static String requireNoCollation(String name, List<TableColumn> partitionColumns) {
+    for (TableColumn column : partitionColumns) {
+      if (column.hasCollation() && column.name().equals(name)) {
+        throw new KeymineException(
+            ErrorCode.INVALID_ARGUMENT,
+            "--where cannot compare '%s': %s; select by other columns"
+                .formatted(name, column.unsupportedReason()));
+      }
+    }
+    return name;
   }
 
   /**

@@ -50,11 +50,7 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
     int[] fieldIndexes = ColumnNames.matchColumns(ParquetFooter.listNames(fields), columns);
     for (TableColumn column : columns) {
       ParquetFooter.Field field = fields.get(fieldIndexes[bindings.size()]);
-      if (column.unsupportedReason() == null
-          && field.leaf() != null
-          && field.leaf().collation() != null) {
-        throw createOutdatedError(column.name(), "has the collation " + field.leaf().collation());
-      }
+      checkCollation(field, column);
       bindings.add(column.isReadable() ? bindStored(field, column, isValueless) : UNSUPPORTED);
     }
     return bindings;
@@ -70,6 +66,24 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
           && columns.stream().anyMatch(column -> column.name().equals(name + ".metadata"))) {
         throw createOutdatedError(name, "is a variant");
       }
+    }
+  }
+
+  private static void checkCollation(ParquetFooter.Field field, TableColumn column) {
+    String collation = field.leaf() == null ? null : field.leaf().collation();
+    if (collation != null && column.unsupportedReason() == null) {
+      throw createOutdatedError(column.name(), "has the collation " + collation);
+    }
+  }
+
+  /** Refuses a file that shows that release 0.4.0 may have misread its Delta table's schema. */
+  private static void checkOutdatedField(
+      ParquetFooter footer, TableColumn column, ParquetFooter.@Nullable Field stored) {
+    if (stored != null) {
+      checkCollation(stored, column);
+    } else if (!footer.hasFieldIds()
+        && ParquetFooter.listNames(footer.fields()).contains(column.name())) {
+      throw createOutdatedError(column.name(), "may be stored without column mapping");
     }
   }
 
@@ -95,6 +109,9 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
     }
     ParquetFooter.Field stored =
         byPosition ? footer.findFieldByPosition(column, field.id()) : footer.findField(field);
+    if (!field.honorsFeatures() && field.paths().size() == 1) {
+      checkOutdatedField(footer, column, stored);
+    }
     return stored == null
         ? new ColumnBinding(null, ColumnConstant.parseText(column.type(), field.defaultText()))
         : bindStored(stored, column, isValueless);

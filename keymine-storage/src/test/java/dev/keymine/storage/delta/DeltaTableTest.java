@@ -7,7 +7,12 @@ import dev.keymine.storage.Storage;
 import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.TestTables;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.spi.DataType;
+import dev.keymine.storage.spi.StoredField;
+import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableOptions;
+import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.storage.spi.TableSource;
 import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
@@ -189,14 +194,33 @@ class DeltaTableTest {
   @ParameterizedTest
   @CsvSource({"spark.UTF8_LCASE,1", "icu.en_US.75.1,1", "spark.UTF8_BINARY,'1,x'"})
   void comparesNoTextThatHasACollation(String collation, String expected) throws Exception {
-    createTable(
-        "'minReaderVersion':1,'minWriterVersion':7,'writerFeatures':['collations']",
-        formatFields("string")
-            .replaceFirst("\\{}}$", "{'__COLLATIONS':{'v':'" + collation + "'}}}"),
-        "'v'",
-        "");
-    addRow(1, "'v':'x'");
+    createCollatedTable(collation);
     assertThat(readLines(null, null)).containsExactly(expected);
+  }
+
+  @Test
+  void selectsNoPartitionByTextThatHasACollation() throws Exception {
+    createCollatedTable("spark.UTF8_LCASE");
+    TableSource source = TableDirectories.findSource(createStorage(), List.of("."));
+    assertThatThrownBy(
+            () -> source.planTable(new TableOptions(null, false, null, "v = 'X'", null, null)))
+        .hasMessageContaining("--where cannot compare 'v'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c2,column mapping", "v,collation"})
+  void refusesAStoredSchemaThatAFileContradicts(String storedName, String expectedCause)
+      throws Exception {
+    Path file = directory.resolve("a");
+    TestTables.writeParquet(
+        file,
+        "SELECT 'x' v",
+        ", KV_METADATA {'org.apache.spark.sql.parquet.row.metadata': '{\"fields\":[{\"name\":\"v\",\"metadata\":{\"__COLLATIONS\":{\"v\":\"icu.de\"}}}]}'}");
+    StoredField field = new StoredField(-1, List.of(List.of(storedName)), null, false, 0, false);
+    TableSchema schema =
+        TableSchema.ofFields(List.of(TableColumn.ofField("v", DataType.TEXT, field)));
+    assertThatThrownBy(() -> TestTables.readRows(file, schema))
+        .hasMessageContainingAll(expectedCause, "create the snapshot again");
   }
 
   @Test
@@ -402,6 +426,20 @@ class DeltaTableTest {
         "'minReaderVersion':1,'minWriterVersion':2", formatFields(type), partitionColumns, "");
   }
 
+  private void createCollatedTable(String collation) throws Exception {
+    createTable(
+        "'minReaderVersion':1,'minWriterVersion':7,'writerFeatures':['collations']",
+        formatFields("string")
+            .replaceFirst("\\{}}$", "{'__COLLATIONS':{'v':'" + collation + "'}}}"),
+        "'v'",
+        "");
+    addRow(1, "'v':'x'");
+  }
+
+  private Storage createStorage() {
+    return new Storage(DirectoryDataRoot.createConfined(directory), directory, null);
+  }
+
   private static String formatFields(String type) {
     return "{'name':'id','type':'long','nullable':true,'metadata':{}},{'name':'v','type':'%s','nullable':true,'metadata':{}}"
         .formatted(type);
@@ -436,7 +474,7 @@ class DeltaTableTest {
   }
 
   private List<String> readLines(Long version, String timeZone) {
-    Storage storage = new Storage(DirectoryDataRoot.createConfined(directory), directory, null);
+    Storage storage = createStorage();
     return TestTables.readLines(
         storage,
         Objects.requireNonNull(TableDirectories.findSource(storage, List.of(".")))
