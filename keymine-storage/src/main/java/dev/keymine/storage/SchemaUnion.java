@@ -170,9 +170,10 @@ public record SchemaUnion(
       if (other.schema.isStruct(column.name()) && !schema.hasStructFields(column.name())) {
         return column.withType(DataType.of(DataType.Kind.NULL));
       }
-      boolean keepsType =
-          type == null || (otherNames.contains(column.name()) && type.merge(column.type()) != null);
-      return keepsType ? column : column.withType(type);
+      return type == null
+              || (otherNames.contains(column.name()) && type.merge(column.type()) != null)
+          ? column
+          : column.withType(type);
     });
     return new SchemaUnion(
         schema.withColumns(columns),
