@@ -18,3 +18,5 @@ Only the meaning of the words separates them. Refusing both would refuse every t
 **Test.** `AmbiguousRowsTest.refusesAFirstRowWhoseFieldsEndLikeTheValuesBelow`.
 
 **Expected failure.** `AmbiguousRowsTest.keepsAFirstRowOfOrdinaryText`.
+
+**Since 0.5.0.** The first row as the header is now a convention of the manual, and the expected failure is a test of it. See [foreign-formats](foreign-formats.md).

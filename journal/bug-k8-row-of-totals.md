@@ -14,3 +14,5 @@ for subtotals, which statistical tables have as real categories.
 **Tests.** `AmbiguousRowsTest.refusesAFinalRowOfTotals` and `readsOtherRowsWithTheWordTotal`.
 
 **Expected failure.** `AmbiguousRowsTest.refusesAFinalRowOfTotalsWithAnUnknownLabel`.
+
+**Since 0.5.0.** Unlabelled totals as a row are now a convention of the manual, and the expected failure is a test of it. See [foreign-formats](foreign-formats.md).

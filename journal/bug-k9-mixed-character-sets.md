@@ -18,3 +18,5 @@ is refused if a whole line is UTF-8 by chance, as is likely in GBK; `--encoding`
 **Tests.** `AmbiguousRowsTest.refusesAFileWithRowsInTwoCharacterSets` and `readsUtf8WithAValueThatIsCutInsideACharacter`.
 
 **Expected failure.** `AmbiguousRowsTest.refusesLatin1BesideUtf8AsTheLastLetterOfAField`.
+
+**Since 0.5.0.** The exception for a cut character is removed, which closes the rest. See [foreign-formats](foreign-formats.md).

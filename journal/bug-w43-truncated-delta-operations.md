@@ -28,3 +28,5 @@ show that their metrics never exceed their actions. No count shows the loss of a
 ## Cost
 
 The statistics of Spark's appends are parsed once more. This was not timed.
+
+**Since 0.5.0.** A valid commit as a whole one is now a convention of the manual, and the expected failure is a test of it. See [foreign-formats](foreign-formats.md).

@@ -17,3 +17,5 @@ LF file is still read once.
 **Test.** `CsvOptionsTest.refusesEscapedTextWithMixedLineEnds` failed in its four cases before the fix. The tester's script passes.
 
 **Cost.** Release 0.3.0 read such files; they must now be converted. A file with a CRLF header above LF rows is read twice.
+
+**Since 0.5.0.** The rest is refused, and `--escape mysql` reads it as text. See [foreign-formats](foreign-formats.md).

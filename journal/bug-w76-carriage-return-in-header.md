@@ -40,3 +40,5 @@
 **Test.** `CsvOptionsTest.refusesAFooterLineThatEndsInACarriageReturnBelowLineFeeds` and two new cases of `refusesASkippedLineThatEndsInACarriageReturnAboveLineFeeds` failed before the fix. The tester's two cases pass.
 
 **Cost.** In this dialect, a footer with a carriage return as text is refused below LF rows.
+
+**Since 0.5.0.** The rest is refused, and `--escape mysql` reads it as text. See [foreign-formats](foreign-formats.md).
