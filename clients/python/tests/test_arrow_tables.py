@@ -38,7 +38,6 @@ def test_compares_values_exactly(client: keymine.Client, table: Any) -> None:
     assert set(profile.keys) == {(name,) for name in DISTINCT_VALUES}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue W60")
 def test_orders_the_128_bit_integers_of_a_polars_file(
     client: keymine.Client, tmp_path: Path
 ) -> None:
@@ -47,6 +46,22 @@ def test_orders_the_128_bit_integers_of_a_polars_file(
     polars.DataFrame({"id": [1, 1], "version": versions}).write_parquet(path)
     rows = client.violations(path, ["id"], keep_by="version desc").fetch_rows(9)
     assert [row.keep for row in rows] == [False, True]
+
+
+def test_compares_the_128_bit_integers_of_a_polars_file_as_numbers(
+    client: keymine.Client, tmp_path: Path
+) -> None:
+    path = tmp_path / "versions.parquet"
+    columns = {
+        "id": [1, 1],
+        "signed": polars.Series([-(2**127), 256], dtype=polars.Int128),
+        "unsigned": polars.Series([2**128 - 1, 256], dtype=polars.UInt128),
+    }
+    polars.DataFrame(columns).write_parquet(path)
+    rows = client.violations(path, ["id"], where="signed <= 256 and unsigned > 0").fetch_rows(9)
+    assert rows[0].values == {"id": "1", "signed": str(-(2**127)), "unsigned": str(2**128 - 1)}
+    other = pyarrow.table({"version": [256]})
+    assert client.join(path, other, ["unsigned"], ["version"]).result_row_count == 1
 
 
 def test_merges_small_batches_into_row_groups(monkeypatch: pytest.MonkeyPatch) -> None:

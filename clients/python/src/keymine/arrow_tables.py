@@ -40,17 +40,6 @@ def write_stream(stream: Any, path: Path, *, allow_repr: bool) -> None:
             writer.write_table(pyarrow.Table.from_batches(batches))
 
 
-def list_ordered_fields(fields: Any) -> list[str]:
-    """Returns the names of the ordered dictionaries among ``fields``, and in their structs."""
-    names = []
-    for field in fields:
-        if pyarrow.types.is_struct(field.type):
-            names += [f"{field.name}.{path}" for path in list_ordered_fields(field.type)]
-        elif pyarrow.types.is_dictionary(field.type) and field.type.ordered:
-            names.append(field.name)
-    return names
-
-
 def check_field(field: Any) -> None:
     try:
         pyarrow.parquet.ParquetWriter(io.BytesIO(), pyarrow.schema([field])).close()

@@ -1,72 +1,57 @@
-"""Refuses to compare categories by order, since Parquet stores their values without their order."""
+"""Declares the order of categories, since Parquet stores their values without it."""
 
-import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Sequence
 from typing import Any
 
 from keymine import duckdb_relations
 from keymine.tables import ArrowStream, DuckDbRelation, PandasFrame, PolarsFrame
 
-_CONDITION = r"""(?<![\w.]){0}"?\s*(<(?!>)|>|between\b)"""
-_PATTERNS_BY_OPTION = {"keep_by": r"(?<![\w.]){0}(?!\w)", "where": _CONDITION}
+# The declarations are part of an upload's URL, in which a byte can take three characters.
+_MAX_TOTAL_BYTES = 1500
+_UNKNOWN_ORDER = "enum"
 
 
-def check_category_order(table: object, options: Mapping[str, object]) -> None:
-    """Raises if a job's ``options`` order a column of ``table`` that has its own order.
+def list_category_types(table: object) -> dict[str, str]:
+    """Returns the ``column_types`` of the ordered categories of a result of ``open_stream``.
 
-    ``table`` is a result of ``open_stream``.
+    A job refuses to order a column whose categories are too many to declare, or are not text.
     """
-    _check_unordered(
-        _list_reordered_columns(table),
-        options,
-        "has ordered categories, which {option} would compare by their text;"
-        " use a column of their codes, or list the categories with IN",
+    types = {}
+    remaining_bytes = _MAX_TOTAL_BYTES
+    for name, categories in _list_categories(table).items():
+        declaration = _format_enum(categories) if categories else _UNKNOWN_ORDER
+        size_bytes = len(ascii(declaration)) + declaration.count('"')
+        types[name] = declaration if size_bytes <= remaining_bytes else _UNKNOWN_ORDER
+        remaining_bytes -= size_bytes if size_bytes <= remaining_bytes else 0
+    return types
+
+
+def _format_enum(categories: Sequence[str]) -> str:
+    return "enum:" + ",".join(
+        each if each.isalnum() else '"' + each.replace('"', '""') + '"' for each in categories
     )
-    if isinstance(table, DuckDbRelation):
-        _check_unordered(
-            duckdb_relations.list_wide_integers(table),
-            options,
-            "is stored as text, which {option} would compare by its bytes; cast it to HUGEINT",
-        )
 
 
-def _check_unordered(names: list[str], options: Mapping[str, object], reason: str) -> None:
-    for name in names:
-        # A quoted name doubles its quotes.
-        name_pattern = re.escape(name).replace('"', '"+')
-        for option, text in _list_texts("", options):
-            pattern = _PATTERNS_BY_OPTION.get(option)
-            if pattern and re.search(pattern.format(name_pattern), text, re.IGNORECASE):
-                raise ValueError(f"Column {name!r} {reason.format(option=option)}")
-
-
-def _list_reordered_columns(table: object) -> list[str]:
+def _list_categories(table: object) -> dict[str, list[str]]:
+    """Returns the categories of each ordered column, or an empty list if they are unknown."""
     # Each module imports an optional dependency.
     if isinstance(table, PolarsFrame):
         from keymine import polars_frames
 
-        return polars_frames.list_reordered_columns(table)
+        return polars_frames.list_categories(table.collect_schema())
     if isinstance(table, PandasFrame):
         from keymine import pandas_frames
 
-        return pandas_frames.list_reordered_columns(table)
+        return pandas_frames.list_categories(table)
     if isinstance(table, DuckDbRelation):
-        return duckdb_relations.list_reordered_columns(table)
+        return duckdb_relations.list_categories(table)
     if isinstance(table, ArrowStream):
-        from keymine import arrow_tables
-
+        # The server reads a dictionary's flag `ordered`. arro3 drops it, but keeps this metadata.
         reader: Any = table
-        return arrow_tables.list_ordered_fields(reader.schema)
-    return []
-
-
-def _list_texts(key: str, value: object) -> Iterator[tuple[str, str]]:
-    """Yields each string in ``value`` with the nearest key above it."""
-    if isinstance(value, str):
-        yield key, value
-    elif isinstance(value, Mapping):
-        for child_key, child in value.items():
-            yield from _list_texts(child_key, child)
-    elif isinstance(value, list | tuple):
-        for child in value:
-            yield from _list_texts(key, child)
+        return {
+            column["field_name"]: []
+            for column in (reader.schema.pandas_metadata or {}).get("columns", [])
+            if (column["metadata"] or {}).get("ordered")
+            and column["field_name"] in reader.schema.names
+        }
+    return {}

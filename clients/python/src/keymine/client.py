@@ -12,7 +12,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Literal
 
-from keymine.category_order import check_category_order
+from keymine.category_order import list_category_types
 from keymine.config import load_config
 from keymine.errors import KeymineError
 from keymine.joins import ForeignKeys, JoinReport, fetch_join_report
@@ -26,6 +26,8 @@ Nulls = Literal["equal", "distinct"]
 Priority = Literal["low", "normal", "high"]
 Duration = float | timedelta
 """A number is in seconds."""
+ColumnTypes = Mapping[str, str]
+"""By column, how conditions, orderings and joins read it: ``{"day": "date:dd.MM.yy"}``."""
 
 _SOURCE_SCHEMES = ("s3://", "iceberg://")
 _RIGHT_TABLE = "right"
@@ -55,14 +57,14 @@ class Client:
         name: str,
         *,
         expires: Duration | None = None,
+        column_types: ColumnTypes | None = None,
         **options: object,
     ) -> Snapshot:
         """Stores ``table`` as the snapshot ``name``.
 
         ``options`` are ``readers`` and the input options of the API, such as ``delimiter``.
         """
-        with open_table_file(table) as path:
-            return self._upload_file(path, name, expires, options)
+        return self._upload_table(table, name, expires, options | {"column_types": column_types})
 
     def create_snapshot(
         self,
@@ -153,6 +155,7 @@ class Client:
         contract: Mapping[str, object] | str | os.PathLike[str],
         *,
         tables: Mapping[str, Table] | None = None,
+        column_types: ColumnTypes | None = None,
         timeout: Duration | None = None,
         priority: Priority = "normal",
     ) -> CheckReport:
@@ -165,7 +168,11 @@ class Client:
             if isinstance(contract, Mapping)
             else Path(contract).read_text(encoding="utf-8-sig")
         )
-        options = {"contract": rules, **_create_scheduling_options(timeout, priority)}
+        options = {
+            "contract": rules,
+            "column_types": dict(column_types or {}),
+            **_create_scheduling_options(timeout, priority),
+        }
         job = self._run_job(table, options, tables=tables)
         return fetch_check_report(self._transport, job["id"])
 
@@ -185,6 +192,7 @@ class Client:
         limit: int | None = None,
         columns: Sequence[str] = (),
         exclude_columns: Sequence[str] = (),
+        column_types: ColumnTypes | None = None,
         timeout: Duration | None = None,
         priority: Priority = "normal",
     ) -> Violations:
@@ -213,6 +221,7 @@ class Client:
             "columns": _list_names(columns),
             "exclude_columns": _list_names(exclude_columns),
             "nulls": nulls,
+            "column_types": dict(column_types or {}),
             **_create_scheduling_options(timeout, priority),
         }
         violations = Violations(self._transport, self._run_job(table, options, tables=tables)["id"])
@@ -230,12 +239,14 @@ class Client:
         on: Sequence[str],
         right_on: Sequence[str] | None = None,
         *,
+        column_types: ColumnTypes | None = None,
         timeout: Duration | None = None,
         priority: Priority = "normal",
     ) -> JoinReport:
         """Counts the result rows and orphans of a join. ``right_on`` defaults to ``on``."""
         options = {
             "join": {"columns": _list_names(on), "references": _create_reference(right_on)},
+            "column_types": dict(column_types or {}),
             **_create_scheduling_options(timeout, priority),
         }
         job = self._run_job(left, options, tables={_RIGHT_TABLE: right})
@@ -248,6 +259,7 @@ class Client:
         max_error: int | str = "1%",
         keys: Mapping[str, Sequence[Sequence[str]]] | None = None,
         profile_keys: bool = True,
+        column_types: ColumnTypes | None = None,
         timeout: Duration | None = None,
         priority: Priority = "normal",
     ) -> ForeignKeys:
@@ -268,7 +280,11 @@ class Client:
             "keys": [{"table": name, "columns": list(key)} for name, key in key_list],
             "profile_keys": profile_keys,
         }
-        options = {"foreign_keys": search, **_create_scheduling_options(timeout, priority)}
+        options = {
+            "foreign_keys": search,
+            "column_types": dict(column_types or {}),
+            **_create_scheduling_options(timeout, priority),
+        }
         job = self._run_job(next(iter(tables.values())), options, tables=tables)
         return ForeignKeys(self._transport, job["id"])
 
@@ -278,6 +294,19 @@ class Client:
         except KeymineError as error:
             if error.code != "not_found":
                 raise
+
+    def _upload_table(
+        self,
+        table: LocalTable,
+        name: str,
+        expires: Duration | None,
+        options: JsonObject,
+        allow_repr: bool = False,
+    ) -> Snapshot:
+        source = open_stream(table)
+        column_types = list_category_types(source) | dict(options.get("column_types") or {})
+        with open_table_file(source, allow_repr=allow_repr) as path:
+            return self._upload_file(path, name, expires, options | {"column_types": column_types})
 
     def _upload_file(
         self, path: Path, name: str, expires: Duration | None, options: Mapping[str, object]
@@ -322,8 +351,7 @@ class Client:
     ) -> JsonObject:
         """Returns the status of a complete or partial job. An interrupt cancels the job."""
         with contextlib.ExitStack() as stack:
-            source = open_stream(table)
-            snapshot = stack.enter_context(self._open_snapshot(source, allow_repr))
+            snapshot = stack.enter_context(self._open_snapshot(table, allow_repr))
             # A stream can be read only once, under however many names it is passed.
             snapshots_by_identity = {id(table): snapshot}
             others = {}
@@ -341,14 +369,12 @@ class Client:
             self._check_snapshot_ids(job, others.values())
             poll = Request("GET", ("jobs", job["id"]), {"wait_millis": _POLL_MILLIS})
             try:
-                # Unlike the request, the job has a YAML contract in parsed form.
-                check_category_order(source, job["options"])
                 while job["state"] in _ACTIVE_STATES:
                     job = self._transport.fetch_json(poll)
             except KeymineError:
                 raise
             except BaseException:
-                # A refusal, an interrupt, or the exception with which a scheduler stops a task.
+                # An interrupt, or the exception with which a scheduler stops a task.
                 self._transport.fetch_json(Request("POST", ("jobs", job["id"], "cancel")))
                 raise
         if job["state"] not in ("complete", "partial"):
@@ -378,8 +404,7 @@ class Client:
         if isinstance(table, str) and table.startswith(_SOURCE_SCHEMES):
             snapshot = self._create_temporary_snapshot(name, table)
         else:
-            with open_table_file(table, allow_repr=allow_repr) as path:
-                snapshot = self._upload_file(path, name, timedelta(days=1), {})
+            snapshot = self._upload_table(table, name, timedelta(days=1), {}, allow_repr)
         try:
             yield snapshot
         finally:

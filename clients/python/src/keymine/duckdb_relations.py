@@ -56,23 +56,13 @@ def _check_types(relation: Any) -> None:
             )
 
 
-def list_reordered_columns(relation: Any) -> list[str]:
-    """Returns the enums whose text has another order."""
-    return [
-        name
+def list_categories(relation: Any) -> dict[str, list[str]]:
+    """Returns the values of each enum column and struct field."""
+    return {
+        name: dict(field_type.children)["values"]
         for name, field_type in _list_fields(relation)
         if field_type.id == "enum"
-        and (values := dict(field_type.children)["values"]) != sorted(values)
-    ]
-
-
-def list_wide_integers(relation: Any) -> list[str]:
-    """Returns the fields that ``create_stream`` converts to text."""
-    return [
-        name
-        for name, field_type in _list_fields(relation)
-        if field_type.id in _WIDE_INTEGER_TYPE_IDS
-    ]
+    }
 
 
 def _list_fields(relation: Any) -> Iterator[tuple[str, Any]]:

@@ -11,7 +11,7 @@ import numpy
 import pandas
 import pyarrow
 
-from keymine.arrow_tables import list_ordered_fields, write_stream
+from keymine.arrow_tables import write_stream
 from keymine.columns import check_column_names, create_column_error
 
 LOSSLESS_OBJECT_TYPES = {"empty", "string", "bytes", "boolean"}
@@ -58,24 +58,19 @@ def list_columns(frame: Any) -> dict[str, Any]:
     return levels | columns
 
 
-def list_reordered_columns(frame: Any) -> list[str]:
-    """Returns the ordered categorical columns whose stored values have another order."""
-    columns = list_columns(frame)
-    arrow_fields = [
-        pyarrow.field(name, column.dtype.pyarrow_dtype)
-        for name, column in columns.items()
-        if isinstance(column.dtype, pandas.ArrowDtype)
-    ]
-    return list_ordered_fields(arrow_fields) + [
-        name
-        for name, column in columns.items()
+def list_categories(frame: Any) -> dict[str, list[str]]:
+    """Returns the categories of each column that has an order of its own, if they are text."""
+    return {
+        name: list(column.cat.categories) if has_text_categories(column) else []
+        for name, column in list_columns(frame).items()
         if isinstance(column.dtype, pandas.CategoricalDtype)
         and column.cat.ordered
-        and (
-            isinstance(column.cat.categories, pandas.IntervalIndex)
-            or not column.cat.categories.is_monotonic_increasing
-        )
-    ]
+        and (has_text_categories(column) or not column.cat.categories.is_monotonic_increasing)
+    }
+
+
+def has_text_categories(column: Any) -> bool:
+    return bool(column.cat.categories.inferred_type == "string")
 
 
 def convert_column(name: str, column: Any, allow_repr: bool) -> Any:
@@ -90,12 +85,12 @@ def convert_column(name: str, column: Any, allow_repr: bool) -> Any:
     # The kind "O" includes periods, and the intervals of pandas.cut.
     if isinstance(column.dtype, pandas.PeriodDtype):
         return column.dt.to_timestamp()
-    if (
-        isinstance(column.dtype, pandas.CategoricalDtype)
-        and column.cat.categories.dtype.kind == "O"
-        and not pandas.api.types.is_string_dtype(column.cat.categories)
-    ):
-        column = column.astype(object)
+    if isinstance(column.dtype, pandas.CategoricalDtype):
+        # The server would refuse to order a flagged column for which list_categories has no entry.
+        column = column.cat.as_unordered()
+        categories = column.cat.categories
+        if categories.dtype.kind == "O" and not pandas.api.types.is_string_dtype(categories):
+            column = column.astype(object)
     if column.dtype != object or pandas.api.types.infer_dtype(column) in LOSSLESS_OBJECT_TYPES:
         return column
     values = [None if null else value for value, null in zip(column, column.isna(), strict=True)]

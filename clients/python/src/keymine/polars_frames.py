@@ -36,16 +36,13 @@ def convert_type(column_type: Any) -> Any:
     return polars.Decimal(38, 0) if str(column_type) in ("Int128", "UInt128") else column_type
 
 
-def list_reordered_columns(frame: Any) -> list[str]:
-    """Returns the enum columns and struct fields whose texts have another order."""
-    return list_reordered_fields(frame.collect_schema())
-
-
-def list_reordered_fields(types_by_name: Any) -> list[str]:
-    names = []
+def list_categories(types_by_name: Any) -> dict[str, list[str]]:
+    """Returns the categories of each enum column and struct field."""
+    categories: dict[str, list[str]] = {}
     for name, field_type in types_by_name.items():
         if isinstance(field_type, polars.Struct):
-            names += [f"{name}.{path}" for path in list_reordered_fields(field_type.to_schema())]
-        elif isinstance(field_type, polars.Enum) and not field_type.categories.is_sorted():
-            names.append(name)
-    return names
+            fields = list_categories(field_type.to_schema())
+            categories |= {f"{name}.{path}": each for path, each in fields.items()}
+        elif isinstance(field_type, polars.Enum):
+            categories[name] = field_type.categories.to_list()
+    return categories

@@ -57,7 +57,7 @@ LocalTable: TypeAlias = PandasFrame | PolarsFrame | ArrowStream | str | os.PathL
 Table: TypeAlias = Snapshot | LocalTable
 
 
-def open_stream(table: Table) -> Table:
+def open_stream(table: LocalTable) -> LocalTable:
     """Returns a reader of a plain Arrow stream, whose schema outlives its rows, or ``table``."""
     if not isinstance(table, ArrowStream) or isinstance(
         table, PolarsFrame | PandasFrame | DuckDbRelation

@@ -7,6 +7,7 @@ export const OPTION_LABELS = {
   '--timeout': 'Timeout in seconds',
   '--max-error': 'Rows that may break an item',
   '--keep-by': 'Keep the first row by',
+  '--column-type': 'Column types',
   '--where': 'Only rows where',
   '--limit': 'Row limit',
   '--minority-only': 'Rows: only those to remove',
@@ -53,6 +54,8 @@ export function describeReason(reason) {
 export function replaceOptionNames(message) {
   const findLabel = (option) => Object.hasOwn(OPTION_LABELS, option) && `“${OPTION_LABELS[option]}”`;
   return message
+      .replace(/with --column-type .*, or with "column_types": \{("(?:[^"\\]|\\.)*"): "(.*)"\}$/, (_text, name, type) =>
+        `in ${findLabel('--column-type')}: ${name.slice(1, -1).replace(/\\(.)/g, '$1')}=${type}`)
       .replace(/^'(\w+)'/, (text, field) => findLabel(`--${field.replaceAll('_', '-')}`) || text)
       .replace(/(?<!\w)'[^']*'|"[^"]*"|(pass )?(?<![\w-])(--[a-z][a-z0-9-]*)/g, (text, verb, option) =>
         option ? `${verb ? 'use ' : ''}${findLabel(option) || `the command line's ${option}`}` : text);

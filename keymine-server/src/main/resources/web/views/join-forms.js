@@ -7,6 +7,7 @@ import {
 } from '../components.js';
 import {html, setChildren} from '../dom.js';
 import {createActionListener} from '../tasks.js';
+import {createColumnTypeField} from './column-types.js';
 import {createJobSubmitter} from './rule-forms.js';
 
 export async function showJoinForms({container, query, signal}) {
@@ -34,6 +35,7 @@ function createJoinCard(snapshots, leftName) {
     });
   }
   addPair();
+  const columnTypes = createColumnTypeField();
   const submitJob = createJobSubmitter();
   const onsubmit = createActionListener(() => {
     const chosenPairs = [...pairs.children].map((pair) => [...pair.querySelectorAll('select')]).filter(([select]) => select.selectedIndex > 0);
@@ -41,6 +43,7 @@ function createJoinCard(snapshots, leftName) {
     const {name, id} = left.getSnapshot();
     return submitJob({snapshot: name, snapshot_id: id, options: {
       join: {columns: listColumns(0), references: {table: right.select.value, columns: listColumns(1)}},
+      column_types: columnTypes.readTypes(),
     }});
   });
   return createCard('Count a join',
@@ -48,6 +51,7 @@ function createJoinCard(snapshots, leftName) {
       html('form', {onsubmit},
           html('div', {class: 'fields'}, createField('Left snapshot', left.select), createField('Right snapshot', right.select)),
           pairs,
+          html('div', {class: 'fields'}, columnTypes.element),
           html('p', {class: 'actions'}, createSubmitButton('Count'), html('button', {type: 'button', onclick: addPair}, 'Add a pair of columns'))));
 }
 
@@ -89,6 +93,7 @@ function createSearchCard(snapshots, firstName) {
   const first = createSnapshotSelect('first', snapshots, firstName);
   const others = createColumnPicker('others', 'Other snapshots', snapshots.map(({name}) => name), [], 'Add a snapshot…');
   const maxError = html('input', {name: 'max_error', placeholder: '1%; or 10'});
+  const columnTypes = createColumnTypeField();
   const submitJob = createJobSubmitter();
   const onsubmit = createActionListener(() => {
     const {name, id} = first.getSnapshot();
@@ -97,12 +102,14 @@ function createSearchCard(snapshots, firstName) {
     return submitJob({snapshot: name, snapshot_id: id, options: {
       tables: Object.fromEntries(bindings),
       foreign_keys: {tables: bindings.map(([tableName]) => tableName), max_error: maxError.value.trim() || null},
+      column_types: columnTypes.readTypes(),
     }});
   });
   return createCard('Find foreign keys',
       createHint('Searches all pairs of columns of these snapshots. To include its composite keys, profile a snapshot first.'),
       html('form', {onsubmit},
           html('div', {class: 'fields'},
-              createField('Main snapshot', first.select), createField('Rows that may break an item', maxError), others.element),
+              createField('Main snapshot', first.select), createField('Rows that may break an item', maxError), others.element,
+              columnTypes.element),
           createSubmitButton('Search')));
 }

@@ -8,6 +8,7 @@ import {html} from '../dom.js';
 import {createReportDownloads} from '../download.js';
 import {escapeInvisible, formatCount, formatLink, formatQuantity} from '../format.js';
 import {createBox, drawTrees} from './diagram.js';
+import {selectColumnTypes} from './column-types.js';
 import {createListingButton} from './rule-forms.js';
 import {createValue} from './values.js';
 
@@ -32,7 +33,8 @@ const VERDICTS = new Map([
 
 export async function createJoinPanel(job, _query, signal) {
   const report = await fetchJson(['jobs', job.id, 'report'], {signal});
-  const {left, right, result_row_count: innerCount} = report;
+  const [left, right] = ['left', 'right'].map((name) => ({...report[name], name}));
+  const innerCount = report.result_row_count;
   const formatJoinCount = (...outerSides) =>
     formatCount(outerSides.reduce((count, side) => count + BigInt(side.row_count - side.matched_row_count), BigInt(innerCount)));
   const valueColumn = ['Value', ({values}) => values.map((value) => [createValue(value, value), ' '])];
@@ -65,16 +67,19 @@ export async function createJoinPanel(job, _query, signal) {
   ];
 }
 
-/** Each side has `snapshot` and `columns`. */
+/** Each side has `name`, `snapshot` and `columns`. */
 function createOrphanButton(job, side, otherSide) {
-  return createListingButton(job,
-      {violations: {lhs: side.columns, references: {table: otherSide.snapshot, columns: otherSide.columns}}}, side.snapshot);
+  const selectTypes = (role, {name, snapshot, columns}) => selectColumnTypes(job, role, [name, snapshot], columns);
+  return createListingButton(job, {
+    violations: {lhs: side.columns, references: {table: otherSide.snapshot, columns: otherSide.columns}},
+    column_types: {...selectTypes('left', side), ...selectTypes('right', otherSide)},
+  }, side.snapshot);
 }
 
 export async function createForeignKeyPanel(job, query, signal) {
   const report = await fetchJson(['jobs', job.id, 'report'], {signal});
   const tablesByName = new Map(report.tables.map((table) => [table.name, table]));
-  const createSide = (tableName, columns) => ({snapshot: tablesByName.get(tableName).snapshot, columns});
+  const createSide = (tableName, columns) => ({name: tableName, snapshot: tablesByName.get(tableName).snapshot, columns});
   const listItems = (verdict) => report.items.filter((item) => item.verdict === verdict);
   const verdict = VERDICTS.has(query.get('verdict')) ? query.get('verdict') : 'reference';
   const items = listItems(verdict);

@@ -5,6 +5,7 @@ import {createCard, createField, createHint, createSubmitButton} from '../compon
 import {html} from '../dom.js';
 import {formatLink} from '../format.js';
 import {createActionListener} from '../tasks.js';
+import {createColumnTypeField} from './column-types.js';
 
 /** In a larger table, the groups of a dependency can have millions of correct rows. */
 const MAX_WHOLE_GROUP_ROW_COUNT = 100_000;
@@ -40,14 +41,18 @@ export function createContractCard(snapshot, user) {
     field.value = sessionStorage.getItem(draftKey);
     field.addEventListener('input', () => sessionStorage.setItem(draftKey, field.value));
   }
+  const columnTypes = createColumnTypeField();
   const onsubmit = createActionListener(() => {
     const bindings = tablesInput.value.split(',').filter((text) => text.trim()).map((text) => text.split('=').map((name) => name.trim()));
-    return submitJob({snapshot: snapshot.name, snapshot_id: snapshot.id, options: {contract: input.value, tables: Object.fromEntries(bindings)}});
+    return submitJob({snapshot: snapshot.name, snapshot_id: snapshot.id, options: {
+      contract: input.value, tables: Object.fromEntries(bindings), column_types: columnTypes.readTypes(),
+    }});
   });
   return createCard('Contract',
       createHint('Checks all rules together on all rows. The Export tab of a profile writes a first contract.'),
       html('form', {onsubmit}, createField('YAML', input),
           html('p', {}, createField('Snapshots of referenced tables, if their names differ', tablesInput)),
+          html('p', {}, columnTypes.element),
           createSubmitButton('Run contract')));
 }
 

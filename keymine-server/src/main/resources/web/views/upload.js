@@ -4,6 +4,7 @@ import {html, patchChildren, setChildren} from '../dom.js';
 import {formatBytes, formatLink} from '../format.js';
 import {OPTION_LABELS} from '../labels.js';
 import {createActionListener} from '../tasks.js';
+import {createColumnTypeField} from './column-types.js';
 import {createReadersField, parseReaders} from './snapshot-settings.js';
 
 const MILLIS_PER_DAY = 86_400_000;
@@ -18,6 +19,7 @@ export function showUploadForm({container, signal}) {
     suggestedName = suggestName(fileInput.files[0]?.name ?? '');
     nameInput.value = isEdited ? nameInput.value : suggestedName;
   });
+  const columnTypes = createColumnTypeField();
   const status = html('div', {'aria-live': 'polite'});
   const onsubmit = createActionListener(async () => {
     const [file] = fileInput.files;
@@ -27,7 +29,7 @@ export function showUploadForm({container, signal}) {
       file_name: file.name,
       size_bytes: file.size,
       expires_millis: form.elements.expires.valueAsNumber * MILLIS_PER_DAY,
-      options: JSON.stringify(readOptions(form.elements)),
+      options: JSON.stringify({...readOptions(form.elements), column_types: columnTypes.readTypes()}),
     };
     // A browser does not report a refusal that arrives while it is still sending the body.
     await fetchText(['uploads'], {method: 'POST', query: {...query, dry_run: true}, signal});
@@ -52,7 +54,8 @@ export function showUploadForm({container, signal}) {
           createField('File', fileInput),
           createField('Snapshot name', nameInput),
           createField('Expires in days', html('input', {name: 'expires', type: 'number', min: 1, max: 365, value: 7, required: true})),
-          createReadersField()),
+          createReadersField(),
+          columnTypes.element),
       html('h2', {}, 'CSV options'),
       createHint('Quotes around a value are removed, so ', html('code', {}, "''"), ' is the empty text.'),
       createCsvFields(),

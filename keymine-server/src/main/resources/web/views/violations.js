@@ -10,6 +10,7 @@ import {createListingDownloads} from '../download.js';
 import {escapeInvisible, formatCount, formatLink, formatQuantity} from '../format.js';
 import {OPTION_LABELS} from '../labels.js';
 import {createActionListener} from '../tasks.js';
+import {createColumnTypeField} from './column-types.js';
 import {createListingSubmitter} from './rule-forms.js';
 import {createValue, findRuleColumns} from './values.js';
 
@@ -84,6 +85,7 @@ export function createListingForm(job, columnNames = []) {
   const {violations: rule, nulls, columns, exclude_columns: excludedColumns} = job.options;
   const submitListing = createListingSubmitter(job);
   const picker = createColumnPicker('columns', OPTION_LABELS['--columns'], [...new Set([...columnNames, ...columns])], columns);
+  const columnTypes = createColumnTypeField(job.options.column_types);
   const onsubmit = createActionListener(() => {
     const fields = Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, value.trim() || null]));
     return submitListing({
@@ -91,6 +93,7 @@ export function createListingForm(job, columnNames = []) {
       nulls: fields.nulls,
       columns: picker.getSelection(),
       exclude_columns: excludedColumns,
+      column_types: columnTypes.readTypes(),
     });
   });
   const form = html('form', {class: 'fields', onsubmit},
@@ -100,6 +103,7 @@ export function createListingForm(job, columnNames = []) {
             [['', 'ask if it matters'], ['equal', 'equal to each other'], ['distinct', 'distinct'], ['skip', 'skip in the LHS']], nulls)),
         createField(OPTION_LABELS['--keep-by'], html('input', {name: 'keep_by', value: rule.keep_by, placeholder: 'updated_at desc'}))],
       createField(OPTION_LABELS['--where'], html('input', {name: 'where', value: rule.where, placeholder: 'status <> \'cancelled\''})),
+      columnTypes.element,
       createField(OPTION_LABELS['--limit'], html('input', {name: 'limit', type: 'number', min: 1, value: rule.limit, placeholder: 'none'})),
       columnNames.length > 0 && picker.element,
       createSubmitButton('List again'));

@@ -3,13 +3,17 @@ package dev.keymine.api;
 import dev.keymine.api.join.ForeignKeySearch;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.expression.ColumnTypes;
 import dev.keymine.storage.expression.RowOrdering;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     connections on a small table (journal/many-workers.md).
  * @param task what the job computes instead of the exact profile, or null
  * @param previous the job whose baseline to start from, {@link #NO_PREVIOUS}, or null to choose one
+ * @param columnTypes the job's {@link JobColumnTypes}, which replace those of its snapshots
  */
 public record JobOptions(
     int maxLhs,
@@ -38,7 +43,8 @@ public record JobOptions(
     Priority priority,
     int reducerCount,
     @Nullable RuleTask task,
-    @Nullable String previous) {
+    @Nullable String previous,
+    Map<String, String> columnTypes) {
   /** As {@link #previous}: search all rows, whatever earlier jobs have left. It is no job's id. */
   public static final String NO_PREVIOUS = "none";
 
@@ -51,6 +57,10 @@ public record JobOptions(
     NORMAL,
     /** For the nightly job. */
     HIGH
+  }
+
+  public JobOptions {
+    columnTypes = new TreeMap<>(Objects.requireNonNullElse(columnTypes, Map.of()));
   }
 
   /** Creates the options of an exact profile. */
@@ -73,7 +83,8 @@ public record JobOptions(
         priority,
         reducerCount,
         null,
-        null);
+        null,
+        Map.of());
   }
 
   public JobOptions withTask(@Nullable RuleTask newTask) {
@@ -87,7 +98,8 @@ public record JobOptions(
         priority,
         reducerCount,
         newTask,
-        previous);
+        previous,
+        columnTypes);
   }
 
   public JobOptions withPrevious(@Nullable String previousJobId) {
@@ -101,7 +113,8 @@ public record JobOptions(
         priority,
         reducerCount,
         task,
-        previousJobId);
+        previousJobId,
+        columnTypes);
   }
 
   /**
@@ -112,6 +125,21 @@ public record JobOptions(
     return inclusions == null
         ? this
         : withTask(RuleTask.ofInclusions(inclusions.search().addKeys(keys), inclusions.maxError()));
+  }
+
+  public JobOptions withColumnTypes(Map<String, String> types) {
+    return new JobOptions(
+        maxLhs,
+        timeoutMillis,
+        columns,
+        excludedColumns,
+        keysOnly,
+        nullsDistinct,
+        priority,
+        reducerCount,
+        task,
+        previous,
+        types);
   }
 
   public JobOptions withEqualNulls() {
@@ -125,7 +153,8 @@ public record JobOptions(
         priority,
         reducerCount,
         task,
-        previous);
+        previous,
+        columnTypes);
   }
 
   /**
@@ -157,19 +186,22 @@ public record JobOptions(
         priority,
         reducerCount,
         task,
-        previous);
+        previous,
+        columnTypes);
   }
 
   /**
-   * Throws {@code INVALID_ARGUMENT} unless the options fit each other and {@code schema}, and
+   * Throws {@code INVALID_ARGUMENT} unless the options fit each other and {@code storedSchema}, and
    * returns the ascending indexes of the columns that a search profiles.
    */
-  public int[] checkColumns(TableSchema schema) {
+  public int[] checkColumns(TableSchema storedSchema) {
+    TableSchema schema = JobColumnTypes.declareTypes(this, storedSchema);
     if (task != null && previous != null && !previous.equals(NO_PREVIOUS)) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT, "'previous' applies only to an exact profile");
     }
     if (task == null || task.maxError() != null) {
+      ColumnTypes.checkNames(columnTypes.keySet(), schema.listNames());
       return selectColumns(schema);
     }
     if (maxLhs >= 0 || keysOnly) {

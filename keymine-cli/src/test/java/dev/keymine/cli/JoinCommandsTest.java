@@ -254,7 +254,6 @@ class JoinCommandsTest {
             "int32=int64",
             "int32=large_decimal",
             "float,double=small_decimal,int64",
-            "date=utc",
             "date=local")) {
       assertThat(
               fixture
@@ -268,6 +267,19 @@ class JoinCommandsTest {
     fixture
         .runCommand("join", TYPED_TABLE, TYPED_TABLE, "--on", "local=utc")
         .assertFailure(2, "cannot be compared with 'utc'");
+    fixture
+        .runCommand("join", TYPED_TABLE, TYPED_TABLE, "--on", "date=utc")
+        .assertFailure(2, "only one side has a time zone");
+    assertThat(
+            fixture
+                .runCommand(
+                    "join",
+                    TYPED_TABLE,
+                    TYPED_TABLE,
+                    "--on=date=utc",
+                    "--column-type=date=timestamptz(UTC)")
+                .assertSuccess())
+        .contains("Inner join: 2 rows");
     fixture
         .runCommand("join", TYPED_TABLE, TYPED_TABLE, "--on", "int32=list")
         .assertFailure(2, "Column 'list' of");

@@ -92,7 +92,7 @@ public final class PartitionDirectories {
     if (options.where() == null) {
       return paths;
     }
-    PartitionFilter filter = new PartitionFilter(options.where());
+    PartitionFilter filter = new PartitionFilter(options);
     return paths.stream()
         .filter(path ->
             filter.acceptsFile(
@@ -100,8 +100,7 @@ public final class PartitionDirectories {
                 name ->
                     findDirectory(path, name) == null
                         ? null
-                        : new PartitionFilter.Value(
-                            PartitionFilter.Value.UNTYPED, findText(path, name))))
+                        : PartitionFilter.Value.ofDirectory(findText(path, name))))
         .toList();
   }
 

@@ -214,7 +214,7 @@ public record SchemaUnion(
         markConflicts(
             mergeSchemas(other, unionByName), mergedNames.conflictingNames(), unionByName);
     return new SchemaUnion(
-        LineEnds.applyEvidence(merged, mergedLineEnds),
+        LineEnds.applyEvidence(merged, mergedLineEnds).addColumnTypes(other.schema.columnTypes()),
         firstPath,
         mergedLineEnds,
         Stream.of(

@@ -109,7 +109,7 @@ class LakeTableTest {
       value = {
         "delta_types|i < 0 AND day = '2026-03-01'|0 2 6",
         "delta_types|instant IS NULL|0 3 6",
-        "delta_types|instant > '2026-03-01 10:00:00' AND (flag = false OR large < -1)|5 7",
+        "delta_types|instant > '2026-03-01 10:00:00Z' AND (flag = false OR large < -1)|5 7",
         "delta_history|area IN ('south', 'west')|41",
         "iceberg_types|created_month >= '2026-09' AND day = '2026-03-02'|7",
         "iceberg_types|created_month >= '2026-09-01' AND day = '2026-03-02'|7",

@@ -197,16 +197,15 @@ final class RuleOracle {
         .isEqualTo(expected.stream().filter(row -> !row.keep).count());
   }
 
-  /** Returns the order of a column of integers or of words, and null for any other. */
+  /** Returns the order of a column of integers, or else that of its bytes. */
   private Comparator<String> findValueOrder(int column) {
-    List<String> values =
-        rows.stream().map(row -> row.values.get(column)).filter(Objects::nonNull).toList();
-    if (values.stream().allMatch(value -> value.matches("-?\\d{1,100}"))) {
-      return Comparator.comparing(BigInteger::new);
-    }
-    return values.stream().allMatch(value -> value.matches("[a-z][\\w-]*"))
-        ? Comparator.naturalOrder()
-        : null;
+    return hasIntegers(column) ? Comparator.comparing(BigInteger::new) : Comparator.naturalOrder();
+  }
+
+  private boolean hasIntegers(int column) {
+    return rows.stream()
+        .map(row -> row.values.get(column))
+        .allMatch(value -> value == null || value.matches("-?\\d{1,100}"));
   }
 
   private void checkApproximateSearch() {
@@ -238,6 +237,10 @@ final class RuleOracle {
   }
 
   private JobOptions createOptions(int maxLhs, boolean keysOnly, RuleTask task) {
+    Map<String, String> columnTypes = new HashMap<>();
+    IntStream.range(0, columnCount)
+        .filter(column -> !hasIntegers(column))
+        .forEach(column -> columnTypes.put(columnNames.get(column), "text"));
     return new JobOptions(
             maxLhs,
             0,
@@ -247,6 +250,7 @@ final class RuleOracle {
             nullsDistinct,
             JobOptions.Priority.NORMAL,
             random.nextInt(4))
+        .withColumnTypes(columnTypes)
         .withTask(task);
   }
 

@@ -2,9 +2,9 @@ package dev.keymine.api.join;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.expression.ComparedColumn;
 import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.spi.Snapshot;
-import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,16 +32,10 @@ public record TableReference(
     List<Integer> ownIndexes = JobSnapshots.findColumns(snapshots.own(), ownColumns);
     List<ValueDomain> domains = new ArrayList<>();
     for (int otherIndex : JobSnapshots.findColumns(other, columns)) {
-      TableColumn left = snapshots.own().schema().columns().get(ownIndexes.get(domains.size()));
-      TableColumn right = other.schema().columns().get(otherIndex);
-      ValueDomain domain = ValueDomain.findCommonDomain(left.type(), right.type());
-      if (domain == null) {
-        throw new KeymineException(
-            ErrorCode.INVALID_ARGUMENT,
-            "Column '%s' (%s) cannot be compared with '%s' (%s) of %s"
-                .formatted(left.name(), left.type(), right.name(), right.type(), other.name()));
-      }
-      domains.add(domain);
+      domains.add(
+          ComparedColumn.ofJoinColumn(snapshots.own().schema(), ownIndexes.get(domains.size()))
+              .getCommonDomain(
+                  ComparedColumn.ofJoinColumn(other.schema(), otherIndex), other.name()));
     }
     return domains;
   }

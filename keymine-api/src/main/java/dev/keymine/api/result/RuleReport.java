@@ -7,6 +7,7 @@ import dev.keymine.api.Rule;
 import dev.keymine.api.RuleTask;
 import dev.keymine.storage.spi.Snapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,23 @@ public sealed interface RuleReport
       long rowCount,
       Contract contract,
       List<RuleCheck> notNull,
-      List<RuleCheck> rules)
-      implements RuleReport {}
+      List<RuleCheck> rules,
+      Map<String, String> columnTypes)
+      implements RuleReport {
+    public Check(
+        String snapshotName,
+        long rowCount,
+        Contract contract,
+        List<RuleCheck> notNull,
+        List<RuleCheck> rules) {
+      this(snapshotName, rowCount, contract, notNull, rules, Map.of());
+    }
+
+    /** Adds the job's declarations, which the listing of a broken rule repeats. */
+    public Check withColumnTypes(Map<String, String> types) {
+      return new Check(snapshotName, rowCount, contract, notNull, rules, types);
+    }
+  }
 
   /**
    * The check of one rule, whose {@code nulls} are set unless it is a rule against NULLs.

@@ -5,6 +5,7 @@ import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
 import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.storage.spi.InputOptions;
 import java.util.List;
+import java.util.Map;
 
 /** The input options of a table that may have several files. */
 public final class FileSetOptions extends InputOptionsMixin {
@@ -21,11 +22,12 @@ public final class FileSetOptions extends InputOptionsMixin {
           EqualFiles.class,
           "What files with equal content in one partition are. Default: refuse them.");
 
-  /** Returns whether no option has a value other than its default. */
+  /** Returns whether no option but {@link #COLUMN_TYPE_OPTION} differs from its default. */
   public boolean isDefault() {
+    InputOptions given = toInputOptions();
     return expectedShardCount.find() == null
         && equalFiles.find() == null
-        && toInputOptions().equals(InputOptions.DEFAULT);
+        && given.withTable(given.table().withColumnTypes(Map.of())).equals(InputOptions.DEFAULT);
   }
 
   /** Returns the definition of {@code snapshot create}, which has no default count. */

@@ -2,6 +2,7 @@ package dev.keymine.cli.option;
 
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.client.json.JsonObject;
+import dev.keymine.storage.expression.ColumnTypes;
 import dev.keymine.storage.spi.CsvDialect.Escape;
 import dev.keymine.storage.spi.CsvDialect.LayoutRows;
 import dev.keymine.storage.spi.CsvDialect.Quote;
@@ -14,6 +15,9 @@ import picocli.CommandLine.Model.ArgSpec;
 
 /** How files are read. What is not given is decided from the files. */
 public class InputOptionsMixin extends OptionGroup {
+  /** Unlike the other options, it also applies to a job on a snapshot. */
+  public static final String COLUMN_TYPE_OPTION = "--column-type";
+
   private final OptionValue<String> delimiter =
       declareOption(
           "--delimiter",
@@ -103,7 +107,12 @@ public class InputOptionsMixin extends OptionGroup {
           "--partition-time-zone",
           "ZONE",
           String.class,
-          "The time zone of Delta timestamp partitions that record none. Default: UTC, but a table with both forms is refused.");
+          "The time zone of Delta timestamp partitions that record none. Default: they are local times.");
+  private final OptionValue<List<String>> columnTypes =
+      declareRepeatableOption(
+          COLUMN_TYPE_OPTION,
+          "COLUMN=TYPE",
+          "How conditions, --keep-by and joins read a column, such as shipped=date:dd.MM.yy, or code=text for byte order. It can be repeated.");
   private final OptionValue<String> s3Endpoint =
       declareOption(
           "--s3-endpoint",
@@ -168,6 +177,7 @@ public class InputOptionsMixin extends OptionGroup {
             tableVersion.find(),
             where.find(),
             s3Endpoint.find(),
-            partitionTimeZone.find()));
+            partitionTimeZone.find(),
+            ColumnTypes.parseArguments(columnTypes.getOrDefault(List.of()))));
   }
 }

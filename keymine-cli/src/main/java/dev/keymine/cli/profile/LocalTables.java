@@ -1,5 +1,6 @@
 package dev.keymine.cli.profile;
 
+import dev.keymine.api.JobColumnTypes;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.RuleTask;
 import dev.keymine.api.join.ForeignKeySearch;
@@ -60,7 +61,7 @@ record LocalTables(LocalEngine engine, FileSetOptions inputOptions, JobReporter 
    */
   RuleReport runTask(List<String> patterns, JobOptions options, OutputStream rowOutput) {
     RuleTask task = Objects.requireNonNull(options.task());
-    InputOptions given = inputOptions.toInputOptions();
+    InputOptions given = selectPartitionTypes(inputOptions.toInputOptions(), options);
     // A reference to the same path means all of that table.
     String name =
         getName(patterns)
@@ -79,7 +80,7 @@ record LocalTables(LocalEngine engine, FileSetOptions inputOptions, JobReporter 
                     patterns,
                     paths.isEmpty() ? given : fitFormat(given, patterns),
                     /* isFirstTable= */ true),
-                task::projectSchema),
+                schema -> task.projectSchema(JobColumnTypes.declareTypes(options, schema))),
             paths.stream()
                 .map(path ->
                     scanFiles(
@@ -109,6 +110,14 @@ record LocalTables(LocalEngine engine, FileSetOptions inputOptions, JobReporter 
             SearchConfig.DEFAULT,
             rowOutput)
         .report();
+  }
+
+  /** The scan needs only the types that {@code --where} compares. Others may name any table. */
+  private static InputOptions selectPartitionTypes(InputOptions given, JobOptions options) {
+    return given.withTable(
+        given
+            .table()
+            .withColumnTypes(JobColumnTypes.selectForFilter(options, given.table().where())));
   }
 
   /**

@@ -67,6 +67,8 @@ final class RuleJobOptions {
     Set<String> optionNames = tableOptions.optionsMap().keySet();
     command.getParseResult().matchedOptionsSet().stream()
         .filter(option -> optionNames.contains(option.longestName()))
+        // The listing has the declarations that its rule needs.
+        .filter(option -> !option.longestName().equals(FileSetOptions.COLUMN_TYPE_OPTION))
         .filter(option ->
             !inputOptions.listCsvOptions().contains(tableOptions.findOption(option.longestName()))
                 || readsCsv(listing))

@@ -51,7 +51,8 @@ final class SubmitOptions {
   /** Returns the job's options, of which {@code task} has the command's own, as in the API. */
   JobOptions toJobOptions(JsonObject task) {
     return JobJson.decodeOptions(
-        task.set("priority", priority)
+        task.set("column_types", inputOptions.toInputOptions().table().columnTypes())
+            .set("priority", priority)
             .set("timeout_millis", timeout == null ? null : timeout.toMillis()));
   }
 
@@ -80,6 +81,7 @@ final class SubmitOptions {
       JobOptions options,
       ProcessEnvironment environment)
       throws IOException {
+
     OptionChecks.require(
         inputOptions.isDefault(), "Input options apply to PATH; a snapshot has recorded its own");
     ApiClient client = clientOptions.createClient(environment);

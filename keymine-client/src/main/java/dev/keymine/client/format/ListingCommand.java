@@ -29,6 +29,9 @@ final class ListingCommand {
     }
     addOption(command, "--rhs", listing.findString("rhs"));
     addOption(command, "--rule-where", listing.findString("where"));
+    options
+        .getObject("column_types")
+        .forEach((name, type) -> addOption(command, "--column-type", name + "=" + type));
     addOption(command, "--nulls", options.findString("nulls"));
     return command + (listing.getBoolean("minority_only") ? " --minority-only" : "");
   }

@@ -2,6 +2,7 @@ package dev.keymine.client.json;
 
 import dev.keymine.api.Contract;
 import dev.keymine.api.ErrorLimit;
+import dev.keymine.api.JobColumnTypes;
 import dev.keymine.api.JobType;
 import dev.keymine.api.ListingOptions;
 import dev.keymine.api.RowCountChange;
@@ -12,6 +13,7 @@ import dev.keymine.api.result.Explanation;
 import dev.keymine.api.result.RuleReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** The JSON form of a {@link RuleReport.Check}, with the verdict of each rule. */
@@ -32,8 +34,14 @@ final class CheckReportJson {
     if (contract.rowCountChange() != null) {
       checks.add(encodeChange(contract.rowCountChange(), report.rowCount()));
     }
-    report.notNull().forEach(check -> checks.add(encodeRule(check, /* forbidsNulls= */ true)));
-    report.rules().forEach(check -> checks.add(encodeRule(check, /* forbidsNulls= */ false)));
+    report
+        .notNull()
+        .forEach(
+            check -> checks.add(encodeRule(check, report.columnTypes(), /* forbidsNulls= */ true)));
+    report
+        .rules()
+        .forEach(check ->
+            checks.add(encodeRule(check, report.columnTypes(), /* forbidsNulls= */ false)));
     return new JsonObject()
         .set("kind", JobType.CHECK)
         .set(
@@ -60,7 +68,8 @@ final class CheckReportJson {
         .set("previous_row_count", change.previousRowCount());
   }
 
-  private static JsonObject encodeRule(RuleReport.RuleCheck check, boolean forbidsNulls) {
+  private static JsonObject encodeRule(
+      RuleReport.RuleCheck check, Map<String, String> columnTypes, boolean forbidsNulls) {
     Rule rule = check.rule();
     Explanation found = check.explanation();
     // The groups of a dependency can have millions of right rows.
@@ -86,7 +95,13 @@ final class CheckReportJson {
         .set("witness", found.witness().stream().map(ExplanationJson::encodeRow).toList())
         .set(
             "listing",
-            found.holds() ? null : RuleTaskJson.addListing(new JsonObject(), rule, listing));
+            found.holds()
+                ? null
+                : RuleTaskJson.addListing(
+                    ColumnTypeJson.addTypes(
+                        new JsonObject(), JobColumnTypes.selectForListing(columnTypes, rule)),
+                    rule,
+                    listing));
   }
 
   private static JsonObject createCheck(

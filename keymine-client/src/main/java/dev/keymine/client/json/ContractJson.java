@@ -97,9 +97,9 @@ public final class ContractJson {
   }
 
   /**
-   * Ignores the field {@code nulls}, which belongs to the job's options. {@code defaultNulls} is
-   * given to each key and dependency without a mode. {@code tables} has the snapshot of each
-   * referenced table.
+   * Ignores {@code nulls} and {@code column_types}, which belong to the job's options. {@code
+   * defaultNulls} is given to each key and dependency without a mode. {@code tables} has the
+   * snapshot of each referenced table.
    */
   static Contract decodeContract(
       JsonObject contract, RuleSettings.@Nullable NullMode defaultNulls, JsonObject tables) {
@@ -110,6 +110,7 @@ public final class ContractJson {
         "keys",
         "dependencies",
         "foreign_keys",
+        ColumnTypeJson.FIELD_NAME,
         "nulls");
     List<Rule> rules = new ArrayList<>();
     for (JsonObject key : contract.getObjects("keys")) {

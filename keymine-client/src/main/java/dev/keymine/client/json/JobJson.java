@@ -86,7 +86,8 @@ public final class JobJson {
             .set("priority", options.priority())
             .set("reducers", options.reducerCount() > 0 ? options.reducerCount() : null)
             .set("previous", options.previous());
-    return RuleTaskJson.addTask(encoded, options.task());
+    return RuleTaskJson.addTask(
+        ColumnTypeJson.addTypes(encoded, options.columnTypes()), options.task());
   }
 
   public static JobOptions decodeOptions(JsonObject options) {
@@ -106,7 +107,8 @@ public final class JobJson {
             "max_error",
             "join",
             "foreign_keys",
-            "tables");
+            "tables",
+            ColumnTypeJson.FIELD_NAME);
     return new JobOptions(
             options.getInt("max_lhs", 0, -1),
             options.getLong("timeout_millis", 1, MAX_TIMEOUT_MILLIS, 0),
@@ -117,6 +119,7 @@ public final class JobJson {
             options.getEnum("priority", JobOptions.Priority.NORMAL),
             options.getInt("reducers", 1, 0))
         .withTask(RuleTaskJson.decodeTask(options))
+        .withColumnTypes(ColumnTypeJson.decodeTypes(options.getObject("contract"), options))
         .withPrevious(options.hasValue("previous") ? options.getString("previous") : null);
   }
 

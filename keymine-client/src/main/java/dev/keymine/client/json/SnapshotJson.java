@@ -20,6 +20,7 @@ import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.SnapshotSource;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableOptions;
+import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -54,7 +55,9 @@ public final class SnapshotJson {
         .set("shard_count", snapshot.shards().size())
         .set(
             "columns",
-            snapshot.schema().columns().stream().map(SnapshotJson::encodeColumn).toList())
+            snapshot.schema().columns().stream()
+                .map(column -> encodeColumn(column, snapshot.schema()))
+                .toList())
         .set("source", encodeSource(snapshot))
         .set("csv_dialect", dialect == null ? null : encodeDialect(dialect));
   }
@@ -96,7 +99,8 @@ public final class SnapshotJson {
         .set("table_version", Objects.toString(input.table().version(), null))
         .set("where", input.table().where())
         .set("s3_endpoint", input.table().s3Endpoint())
-        .set("partition_time_zone", input.table().partitionTimeZone());
+        .set("partition_time_zone", input.table().partitionTimeZone())
+        .set(ColumnTypeJson.FIELD_NAME, input.table().columnTypes());
   }
 
   public static SnapshotDefinition decodeDefinition(JsonObject request) {
@@ -147,7 +151,8 @@ public final class SnapshotJson {
             decodeVersion(request),
             request.findString("where"),
             request.findString("s3_endpoint"),
-            request.findString("partition_time_zone")));
+            request.findString("partition_time_zone"),
+            ColumnTypeJson.decodeTypes(request)));
   }
 
   /** Accepts a string too, since JavaScript and jq round an Iceberg snapshot id as a number. */
@@ -220,10 +225,11 @@ public final class SnapshotJson {
                 .toList());
   }
 
-  private static JsonObject encodeColumn(TableColumn column) {
+  private static JsonObject encodeColumn(TableColumn column, TableSchema schema) {
     return new JsonObject()
         .set("name", column.name())
         .set("type", column.type().toString())
+        .set("declared_type", schema.columnTypes().get(column.name()))
         .set("unsupported_reason", column.unsupportedReason());
   }
 

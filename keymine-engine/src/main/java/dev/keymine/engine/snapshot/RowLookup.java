@@ -74,15 +74,7 @@ final class RowLookup {
 
   ReadRow.Result readRows(Compute compute) {
     List<TableColumn> readColumns =
-        columns.stream()
-            .map(column ->
-                new TableColumn(
-                    column.name(),
-                    column.type().withSignedZero(),
-                    column.unsupportedReason(),
-                    column.origin(),
-                    column.field()))
-            .toList();
+        columns.stream().map(column -> column.withType(column.type().withSignedZero())).toList();
     long endRowIndex = request.rowIndexes()[request.rowIndexes().length - 1] + 1;
     new ShardPass(request.file(), request.schema().withColumns(readColumns), request.checksum())
         .readBatches(storage, compute, endRowIndex, this::copyRows);

@@ -9,6 +9,7 @@ import dev.keymine.lattice.ColumnShape;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.SchemaUnion;
+import dev.keymine.storage.expression.ColumnTypes;
 import dev.keymine.storage.spi.CatalogTable;
 import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.FileReference;
@@ -163,7 +164,10 @@ public final class SharedTable {
     TableOptions options = definition.inputOptions().table();
     checkOptions(options);
     SnapshotFiles.checkShardCount(definition, plan.files().size());
-    TableSchema schema = projection.apply(plan.schema() != null ? plan.schema() : inferSchema());
+    TableSchema schema =
+        projection.apply(
+            ColumnTypes.declareTypes(
+                plan.schema() != null ? plan.schema() : inferSchema(), options.columnTypes()));
 
     List<Shard> shards = scanFiles(new SharedScan(workers, tag, schema), schema);
     verifyRanges(shards, schema);

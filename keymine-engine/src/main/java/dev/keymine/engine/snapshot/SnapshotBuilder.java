@@ -10,6 +10,7 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.snapshot.ShardGrouping.ScannedFile;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.rpc.Transport;
+import dev.keymine.storage.expression.ColumnTypes;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
@@ -94,7 +95,10 @@ public final class SnapshotBuilder {
             ? SnapshotFiles.checkManifest(calls, definition)
             : SnapshotFiles.listPatterns(calls, definition, coverage);
     TableSchema schema =
-        projection.apply(new SchemaInference(calls, pathsByWorker, definition).inferSchema());
+        projection.apply(
+            ColumnTypes.declareTypes(
+                new SchemaInference(calls, pathsByWorker, definition).inferSchema(),
+                definition.inputOptions().table().columnTypes()));
     List<ScannedFile> files = scanFiles(calls, pathsByWorker, tag, schema);
     CharacterSetAgreement.checkAgreement(files);
     List<Shard> shards =

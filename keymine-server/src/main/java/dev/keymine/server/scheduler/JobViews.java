@@ -62,7 +62,8 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
         .setReason(job.reason())
         .setMessage(
             reusedJobId == null
-                ? describeState(job, shownState, summary.unreachableShards(), holdCauses)
+                ? visibility.redactMessage(
+                    describeState(job, shownState, summary.unreachableShards(), holdCauses))
                 : "Answered from the stored result of job %s, without a search; the statistics are that job's"
                     .formatted(reusedJobId))
         .setVerdict(job.findVerdict())

@@ -31,6 +31,13 @@ record ReuseVisibility(ClusterState state, JobRecord job, User viewer) {
         : options.withPrevious(null);
   }
 
+  /** The refusal of a condition, an ordering or a join quotes a value of the table. */
+  @Nullable String redactMessage(@Nullable String message) {
+    return "invalid_argument".equals(job.reason()) && !state.allowsRead(viewer, job.submission())
+        ? "Only readers of the job's snapshots can see why it was refused"
+        : message;
+  }
+
   JobStatistics redactStatistics(JobStatistics statistics) {
     JobStatistics.Reuse reuse = statistics.reuse();
     Map<String, Long> counters = new LinkedHashMap<>(statistics.counters());

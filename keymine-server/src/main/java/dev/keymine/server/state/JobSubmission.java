@@ -1,5 +1,6 @@
 package dev.keymine.server.state;
 
+import dev.keymine.api.JobColumnTypes;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobType;
 import dev.keymine.api.ListingOptions;
@@ -96,6 +97,9 @@ public record JobSubmission(
               + options.maxLhs()
               + "/"
               + Identifiers.computeDigest(StateCodec.encodeValue(options.task()));
+      if (!options.columnTypes().isEmpty()) {
+        resultKey += "/" + Identifiers.computeDigest(StateCodec.encodeValue(options.columnTypes()));
+      }
     }
     return new JobSubmission(
         id,
@@ -118,7 +122,7 @@ public record JobSubmission(
     if (options.task() == null) {
       return this;
     }
-    options.task().checkReferences(snapshots);
+    options.task().checkReferences(JobColumnTypes.declareTypes(options, snapshots));
     List<SnapshotBinding> bindings =
         snapshots.referenced().stream()
             .map(snapshot -> new SnapshotBinding(snapshot.name(), snapshot.id()))

@@ -2,6 +2,7 @@ package dev.keymine.server.state;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonParser;
@@ -11,10 +12,13 @@ import com.fasterxml.jackson.databind.EnumNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.EnumNaming;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
+import dev.keymine.api.JobOptions;
 import dev.keymine.api.PartialReason;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.spi.DataType;
+import dev.keymine.storage.spi.TableOptions;
+import dev.keymine.storage.spi.TableSchema;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -23,6 +27,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -42,6 +47,9 @@ public final class StateCodec {
           .visibility(PropertyAccessor.CREATOR, Visibility.ANY)
           .addMixIn(PartialReason.class, LowerCaseNames.class)
           .addMixIn(DataType.class, TypeNames.class)
+          .addMixIn(JobOptions.class, OptionalColumnTypes.class)
+          .addMixIn(TableOptions.class, OptionalColumnTypes.class)
+          .addMixIn(TableSchema.class, OptionalColumnTypes.class)
           .registerSubtypes(Command.class.getPermittedSubclasses())
           .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
@@ -61,6 +69,13 @@ public final class StateCodec {
     @JsonValue
     @Override
     public abstract String toString();
+  }
+
+  /** Omits empty declarations, so that the digest of a request without any does not change. */
+  private abstract static class OptionalColumnTypes {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    @SuppressWarnings("unused") // Jackson reads only the annotation.
+    Map<String, String> columnTypes = Map.of();
   }
 
   private StateCodec() {}

@@ -857,6 +857,7 @@ components:
         where: {type: [string, "null"], description: A SQL condition on partition columns}
         s3_endpoint: {type: [string, "null"], description: "The server of s3:// paths; only for admins"}
         partition_time_zone: {type: [string, "null"], description: "The time zone of Delta timestamp partitions that record none"}
+        column_types: {$ref: "#/components/schemas/ColumnTypes", description: "For `where`, and the default of the snapshot's jobs"}
         readers:
           $ref: "#/components/schemas/Names"
           description: Who may profile it and read its rows and results, beside the owner and admins; * is every user
@@ -894,6 +895,7 @@ components:
             properties:
               name: {type: string}
               type: {type: string}
+              declared_type: {type: [string, "null"], description: "From `column_types`; `enum` for ordered categories whose order is unknown"}
               unsupported_reason: {type: [string, "null"]}
         source:
           type: object
@@ -1016,6 +1018,13 @@ components:
           type: object
           description: The snapshot of each table that the other options name. By default, it has the table's name.
           additionalProperties: {type: string}
+        column_types:
+          $ref: "#/components/schemas/ColumnTypes"
+          description: Replaces the types of the snapshots and of the contract. COLUMN applies to every table of the job, and TABLE.COLUMN to one.
+    ColumnTypes:
+      type: [object, "null"]
+      description: By column, the type under which conditions, `keep_by` and joins compare it, such as `date:dd.MM.yy`, or `text` for byte order
+      additionalProperties: {type: string}
     Reference:
       description: Columns of a table. A string is short for its table.
       oneOf:
@@ -1038,6 +1047,7 @@ components:
       type: object
       additionalProperties: false
       properties:
+        column_types: {$ref: "#/components/schemas/ColumnTypes"}
         min_rows:
           oneOf:
             - {type: integer, format: int64, minimum: 0}

@@ -100,12 +100,14 @@ public final class DeltaTable implements TableSource {
         log.checkBackfilled(snapshot.getVersion());
       }
       DeltaColumns columns = new DeltaColumns(snapshot);
-      List<AddedFile> files = listFiles(engine, snapshot, columns.listColumns(), options);
+      PartitionValues partitionValues = new PartitionValues(options.partitionTimeZone());
+      List<AddedFile> files =
+          listFiles(engine, snapshot, columns.listColumns(), partitionValues, options);
       return new Plan(
           Kind.DELTA,
           snapshot.getVersion(),
           paths.resolveLocation(snapshot.getLogSegment().getDeltaFileAtEndVersion().getPath()),
-          columns.createSchema(),
+          partitionValues.applyTypes(columns.createSchema()),
           describeFiles(files, options),
           collectRowCounts(files),
           FileListing.EMPTY);
@@ -130,10 +132,13 @@ public final class DeltaTable implements TableSource {
   }
 
   private List<AddedFile> listFiles(
-      Engine engine, Snapshot snapshot, List<TableColumn> columns, TableOptions options)
+      Engine engine,
+      Snapshot snapshot,
+      List<TableColumn> columns,
+      PartitionValues partitionValues,
+      TableOptions options)
       throws IOException {
-    PartitionFilter filter = new PartitionFilter(options.where());
-    PartitionValues partitionValues = new PartitionValues(options.partitionTimeZone());
+    PartitionFilter filter = new PartitionFilter(options);
     List<TableColumn> partitionColumns = new ArrayList<>();
     for (String name : snapshot.getPartitionColumnNames()) {
       partitionColumns.add(
@@ -158,7 +163,8 @@ public final class DeltaTable implements TableSource {
         List<ShardFile.Constant> constants = new ArrayList<>();
         for (TableColumn column : partitionColumns) {
           String text = partitionValues.findText(recordedValues, column);
-          values.put(column.name(), new PartitionFilter.Value(column.type().toString(), text));
+          values.put(
+              column.name(), PartitionFilter.Value.ofColumn(partitionValues.getType(column), text));
           constants.add(
               new ShardFile.Constant(Objects.requireNonNull(column.field()).formatKey(), text));
         }

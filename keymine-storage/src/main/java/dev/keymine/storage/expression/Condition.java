@@ -2,6 +2,7 @@ package dev.keymine.storage.expression;
 
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * A condition in the syntax of SQL: comparisons of a column with a literal, {@code [NOT] IN},
@@ -19,10 +20,30 @@ public sealed interface Condition {
    * A comparison, which NULL never satisfies.
    *
    * @param operator tests the sign of the value minus the literal
-   * @param literalType {@code text}, or {@code int64} or {@code boolean} for an unquoted literal
    */
-  record LiteralTest(String columnName, IntPredicate operator, String literal, String literalType)
-      implements Condition {}
+  record LiteralTest(String columnName, IntPredicate operator, String literal, LiteralForm form)
+      implements Condition {
+    /** Returns false for an equality or an inequality. */
+    public boolean isOrdering() {
+      return operator.test(-1) != operator.test(1);
+    }
+  }
+
+  /** How a literal is written. An unquoted date counts as quoted. */
+  enum LiteralForm {
+    QUOTED,
+    NUMBER,
+    BOOLEAN
+  }
+
+  /** Returns the name of the column of each test. */
+  default Stream<String> streamColumnNames() {
+    return switch (this) {
+      case Junction junction -> junction.operands.stream().flatMap(Condition::streamColumnNames);
+      case NullTest test -> Stream.of(test.columnName);
+      case LiteralTest test -> Stream.of(test.columnName);
+    };
+  }
 
   /** Throws {@code INVALID_ARGUMENT}, with {@code optionName}, if {@code text} is malformed. */
   static Condition parseText(String optionName, String text) {

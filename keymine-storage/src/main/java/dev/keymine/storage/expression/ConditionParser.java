@@ -128,18 +128,18 @@ final class ConditionParser {
       throw createError("compare with NULL by IS NULL or IS NOT NULL");
     }
     String token = takeOperand("a value");
-    return new Condition.LiteralTest(name, operator, unquoteToken(token), getLiteralType(token));
+    return new Condition.LiteralTest(name, operator, unquoteToken(token), getLiteralForm(token));
   }
 
-  private String getLiteralType(String token) {
+  private Condition.LiteralForm getLiteralForm(String token) {
     if (token.startsWith("'") || UNQUOTED_DATE.matcher(token).matches()) {
-      return "text";
+      return Condition.LiteralForm.QUOTED;
     }
     if (UNQUOTED_NUMBER.matcher(token).matches()) {
-      return "int64";
+      return Condition.LiteralForm.NUMBER;
     }
     if (token.equalsIgnoreCase("true") || token.equalsIgnoreCase("false")) {
-      return "boolean";
+      return Condition.LiteralForm.BOOLEAN;
     }
     throw createError(
         token

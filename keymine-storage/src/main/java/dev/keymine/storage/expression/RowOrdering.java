@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,9 +22,7 @@ import org.jspecify.annotations.Nullable;
  * An ordering of rows, in the syntax of {@code ORDER BY}: columns, each with an optional {@code
  * ASC} or {@code DESC} and {@code NULLS FIRST} or {@code NULLS LAST}. By default NULL is last.
  *
- * <p>Untyped text is ordered as numbers or as ISO 8601 times if it has that form. A column that
- * mixes forms, or has another notation, is refused. Typed text is ordered as bytes, except for
- * times. Not thread-safe.
+ * <p>Text without a declared type must be {@link PlainValue}s of one domain. Not thread-safe.
  */
 public final class RowOrdering {
   private static final int MAX_LENGTH = 4096;
@@ -34,23 +31,14 @@ public final class RowOrdering {
           "\\G\\s*+(?:\"(?<quoted>(?:[^\"]++|\"\")*+)\"|(?<plain>[^\\s\",]++))(?:\\s++(?<direction>asc|desc))?(?:\\s++nulls\\s++(?<nulls>first|last))?\\s*+(?:,(?!\\z)|\\z)",
           Pattern.CASE_INSENSITIVE);
 
-  /** A version with a label, such as {@code rev9a} or {@code v1.10-rc1}. */
-  private static final Pattern VERSION =
-      Pattern.compile(
-          "(?<label>(?:v|ver|version|rev|revision|release|build)\\.?[ _-]?)(?<fields>\\d++(?:\\.\\d++){0,5}+)"
-              + "(?:[a-z]|(?<=\\.\\d{1,9}).*+)?",
-          Pattern.CASE_INSENSITIVE);
-
   private final TableSchema schema;
   private final List<Term> terms = new ArrayList<>();
-  private final Map<String, String> formsByColumn = new HashMap<>();
-  private final Map<VersionField, String> formatsByField = new HashMap<>();
-  private final Map<String, ConflictTracker> versionConflictsByColumn = new HashMap<>();
-  private final Map<String, TextTimes> timesByColumn = new HashMap<>();
 
-  private record VersionField(String columnName, String label, int fieldIndex) {}
+  /** By column index, the domain of the first value of undeclared text. */
+  private final Map<Integer, ValueDomain> plainDomains = new HashMap<>();
 
-  private record Term(int columnIndex, DataType type, boolean descending, boolean nullsFirst) {}
+  private record Term(
+      int columnIndex, ComparedColumn column, boolean descending, boolean nullsFirst) {}
 
   /**
    * Throws {@code INVALID_ARGUMENT} if {@code text} is malformed or does not fit {@code schema}.
@@ -112,98 +100,48 @@ public final class RowOrdering {
     if (reason != null) {
       throw createError("cannot order by '%s': %s".formatted(name, reason));
     }
+    ComparedColumn compared = ComparedColumn.ofIndex(schema, columnIndex);
+    compared.checkOrderKnown();
     return new Term(
         columnIndex,
-        column.type(),
+        compared,
         "desc".equalsIgnoreCase(matcher.group("direction")),
         "first".equalsIgnoreCase(matcher.group("nulls")));
   }
 
   private byte[] encodeValue(Term term, byte[] value) {
-    TableColumn column = schema.columns().get(term.columnIndex);
-    return switch (term.type.kind()) {
-      case TEXT ->
-          ValueOrder.isUntyped(schema, column)
-              ? encodeUntypedText(column.name(), value)
-              : encodeTypedText(column.name(), value);
-      case BINARY, UUID -> encodeBytes(value);
+    if (term.column.isDeclared()) {
+      return term.column.hasParser()
+          ? encodeNumber(term.column.parseDeclaredValue(value))
+          : encodeBytes(term.column.convertToText(value));
+    }
+    DataType type = term.column.getType();
+    return switch (type.kind()) {
+      case TEXT, BINARY -> encodeNumber(parsePlainValue(term, value));
+      case UUID -> encodeBytes(value);
       case FLOAT, DOUBLE -> {
         // The addition makes -0.0 equal to 0.0.
-        long bits = Double.doubleToLongBits(ValueOrder.convertToDouble(term.type, value) + 0.0);
+        long bits = Double.doubleToLongBits(ValueOrder.convertToDouble(type, value) + 0.0);
         yield ByteBuffer.allocate(Long.BYTES)
             .putLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE)
             .array();
       }
-      default -> encodeNumber(ValueOrder.convertToNumber(term.type, value));
+      default -> encodeNumber(ValueOrder.convertToNumber(type, value));
     };
   }
 
-  private byte[] encodeUntypedText(String columnName, byte[] value) {
-    String text = new String(value, StandardCharsets.UTF_8).strip();
-    boolean isNumber = ValueOrder.isNumber(text);
-    BigDecimal number = isNumber ? new BigDecimal(text) : ValueOrder.parseEpochSeconds(text);
-    if (number == null && TextNotations.isTimeOrQuantity(text)) {
-      throw createNotationError(columnName);
+  private BigDecimal parsePlainValue(Term term, byte[] value) {
+    PlainValue plain = PlainValue.parseText(ComparedColumn.decodeText(value));
+    if (plain == null) {
+      throw term.column.createUndeclaredError(
+          "Column '%s' has the value %s, and only plain numbers and ISO 8601 times have an order without a type"
+              .formatted(term.column.getName(), term.column.quoteValue(value)));
     }
-    String form = isNumber ? "numbers" : number != null ? "dates" : "other text";
-    String previousForm = formsByColumn.put(columnName, form);
-    if (previousForm != null && !previousForm.equals(form)) {
-      throw createError(
-          "'%s' has both %s and %s, which have no common order; --null-value declares text for a missing value"
-              .formatted(columnName, previousForm, form));
+    ValueDomain domain = plainDomains.computeIfAbsent(term.columnIndex, _ -> plain.domain());
+    if (domain != plain.domain()) {
+      throw term.column.createValueError(value, domain);
     }
-    if (number != null) {
-      return encodeNumber(number);
-    }
-    checkVersionPadding(columnName, text);
-    return encodeBytes(value);
-  }
-
-  private byte[] encodeTypedText(String columnName, byte[] value) {
-    String text = new String(value, StandardCharsets.UTF_8).strip();
-    if (text.isEmpty()) {
-      return encodeBytes(value);
-    }
-    String sortableText =
-        timesByColumn.computeIfAbsent(columnName, _ -> new TextTimes()).convertText(text);
-    if (sortableText == null) {
-      throw createNotationError(columnName);
-    }
-    checkVersionPadding(columnName, text);
-    return encodeBytes(
-        sortableText.equals(text) ? value : sortableText.getBytes(StandardCharsets.UTF_8));
-  }
-
-  private static KeymineException createNotationError(String columnName) {
-    return createError(
-        "'%s' has numbers or dates whose notation does not tell their order; write them as 1234.5 or 2027-01-31 14:05"
-            .formatted(columnName));
-  }
-
-  /** Versions have the order of their bytes if the label and each field's length are constant. */
-  private void checkVersionPadding(String columnName, String text) {
-    Matcher version = VERSION.matcher(text);
-    boolean isVersion = version.matches();
-    if (versionConflictsByColumn
-        .computeIfAbsent(columnName, _ -> new ConflictTracker())
-        .addValue(isVersion, isVersion && changesFormat(columnName, version))) {
-      throw createError(
-          "'%s' has version numbers of different lengths or letter cases, whose bytes do not tell their order; pad them with zeros, or write them as plain numbers"
-              .formatted(columnName));
-    }
-  }
-
-  private boolean changesFormat(String columnName, Matcher version) {
-    String label = version.group("label");
-    String[] fields = version.group("fields").split("\\.", -1);
-    for (int i = 0; i < fields.length; i++) {
-      String format = label + fields[i].length();
-      VersionField field = new VersionField(columnName, label.toLowerCase(Locale.ROOT), i);
-      if (!format.equals(formatsByField.computeIfAbsent(field, _ -> format))) {
-        return true;
-      }
-    }
-    return false;
+    return plain.number();
   }
 
   /** The sign, the exponent and the digits. */

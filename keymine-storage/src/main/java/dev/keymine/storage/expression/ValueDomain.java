@@ -6,7 +6,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
-import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
@@ -20,30 +19,40 @@ import org.jspecify.annotations.Nullable;
  */
 public enum ValueDomain {
   /** Text and binary, which are compared as bytes. */
-  TEXT,
-  NUMBER,
-  BOOLEAN,
+  TEXT("text"),
+  NUMBER("a plain number"),
+  BOOLEAN("true or false"),
+  /** Only text has months. */
+  MONTH("an ISO 8601 month"),
   /** A date is the timestamp of its midnight. */
-  TIMESTAMP,
-  TIME,
-  UUID,
-  DURATION,
-  INTERVAL;
+  TIMESTAMP("an ISO 8601 date or timestamp without a zone"),
+  TIMESTAMP_UTC("an ISO 8601 timestamp with a zone"),
+  TIME("an ISO 8601 time of day without a zone"),
+  TIME_UTC("an ISO 8601 time of day with a zone"),
+  UUID("a UUID"),
+  DURATION("a duration"),
+  INTERVAL("an interval");
 
   private static final int MIN_DATE_LENGTH = "2027-1-8".length();
   private static final int UUID_LENGTH = 36;
   private static final Pattern UUID_TEXT =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
-  private static final Pattern TIME_OF_DAY =
-      Pattern.compile("([01]\\d|2[0-3]):[0-5]\\d(:[0-5]\\d(\\.\\d{1,9})?)?Z?");
+
+  private final String description;
+
+  ValueDomain(String description) {
+    this.description = description;
+  }
 
   public static ValueDomain ofType(DataType type) {
     return switch (type.kind()) {
       case NULL, TEXT, BINARY -> TEXT;
       case INT64, UINT64, DECIMAL, FLOAT, DOUBLE -> NUMBER;
       case BOOLEAN -> BOOLEAN;
-      case DATE, TIMESTAMP, TIMESTAMP_UTC, WIDE_TIMESTAMP, WIDE_TIMESTAMP_UTC -> TIMESTAMP;
-      case TIME, TIME_UTC -> TIME;
+      case DATE, TIMESTAMP, WIDE_TIMESTAMP -> TIMESTAMP;
+      case TIMESTAMP_UTC, WIDE_TIMESTAMP_UTC -> TIMESTAMP_UTC;
+      case TIME -> TIME;
+      case TIME_UTC -> TIME_UTC;
       case UUID -> UUID;
       case DURATION -> DURATION;
       case INTERVAL -> INTERVAL;
@@ -52,24 +61,25 @@ public enum ValueDomain {
     };
   }
 
-  /** Returns the domain in which two types are compared, or null if they are not comparable. */
-  public static @Nullable ValueDomain findCommonDomain(DataType first, DataType second) {
-    if (ofType(first) == ofType(second)) {
-      boolean hasDate = first.kind() == DataType.Kind.DATE || second.kind() == DataType.Kind.DATE;
-      return hasDate || isUtc(first) == isUtc(second) ? ofType(first) : null;
-    }
-    DataType text = ofType(first) == TEXT ? first : second;
-    ValueDomain domain = ofType(ofType(first) == TEXT ? second : first);
-    boolean parsesText = domain != DURATION && domain != INTERVAL;
-    return text.kind() == DataType.Kind.NULL || (ofType(text) == TEXT && parsesText)
-        ? domain
-        : null;
+  String getDescription() {
+    return description;
   }
 
-  private static boolean isUtc(DataType type) {
-    return switch (type.kind()) {
-      case TIME_UTC, TIMESTAMP_UTC, WIDE_TIMESTAMP_UTC -> true;
-      default -> false;
+  public boolean hasZone() {
+    return this == TIMESTAMP_UTC || this == TIME_UTC;
+  }
+
+  /** Returns whether text can write a value of this domain in several notations. */
+  public boolean hasNotations() {
+    return this == NUMBER || addZone().hasZone();
+  }
+
+  /** Returns the domain of the same times with a zone, or else this one. */
+  ValueDomain addZone() {
+    return switch (this) {
+      case TIMESTAMP -> TIMESTAMP_UTC;
+      case TIME -> TIME_UTC;
+      default -> this;
     };
   }
 
@@ -98,17 +108,12 @@ public enum ValueDomain {
             case "false", "f", "0" -> "0";
             default -> null;
           };
-      case TIMESTAMP -> {
-        BigDecimal seconds = ValueOrder.parseEpochSeconds(text);
+      case TIMESTAMP, TIMESTAMP_UTC, TIME, TIME_UTC -> {
+        BigDecimal seconds = PlainValue.parseInDomain(this, text);
         yield seconds == null ? null : formatNumber(seconds);
       }
-      case TIME ->
-          TIME_OF_DAY.matcher(text).matches()
-              ? formatNumber(
-                  BigDecimal.valueOf(LocalTime.parse(text.replace("Z", "")).toNanoOfDay(), 9))
-              : null;
       case UUID -> UUID_TEXT.matcher(text).matches() ? text.toLowerCase(Locale.ROOT) : null;
-      case TEXT, DURATION, INTERVAL -> null;
+      case TEXT, MONTH, DURATION, INTERVAL -> null;
     };
   }
 
@@ -118,16 +123,17 @@ public enum ValueDomain {
       case NUMBER ->
           data[start] <= '9' || (length <= "infinity".length() && "NnIi".indexOf(data[start]) >= 0);
       case BOOLEAN -> length <= "false".length();
-      case TIMESTAMP -> length >= MIN_DATE_LENGTH && data[start + 4] == '-';
-      case TIME -> length > 2 && data[start + 2] == ':';
+      case TIMESTAMP, TIMESTAMP_UTC -> length >= MIN_DATE_LENGTH && data[start + 4] == '-';
+      case TIME, TIME_UTC -> length > 2 && data[start + 2] == ':';
       case UUID -> length == UUID_LENGTH && data[start + 8] == '-';
-      case TEXT, DURATION, INTERVAL -> false;
+      case TEXT, MONTH, DURATION, INTERVAL -> false;
     };
   }
 
   private static @Nullable String convertNumber(String text) {
-    if (ValueOrder.isNumber(text)) {
-      return formatNumber(new BigDecimal(text));
+    BigDecimal number = PlainValue.parseNumber(text);
+    if (number != null) {
+      return formatNumber(number);
     }
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "nan" -> "NaN";
@@ -161,7 +167,7 @@ public enum ValueDomain {
   public String formatValue(String canonical) {
     if (this == BOOLEAN) {
       return Boolean.toString(canonical.equals("1"));
-    } else if (this != TIMESTAMP && this != TIME) {
+    } else if (!addZone().hasZone()) {
       return this == DURATION ? canonical + " s" : canonical;
     }
     BigDecimal number = new BigDecimal(canonical);
@@ -171,12 +177,16 @@ public enum ValueDomain {
             seconds.longValue(),
             number.subtract(seconds).movePointRight(9).intValue(),
             ZoneOffset.UTC);
-    return this == TIME
-        ? time.format(DateTimeFormatter.ISO_LOCAL_TIME)
-        : time.format(DateTimeFormatter.ISO_LOCAL_DATE_TIME).replaceFirst("T00:00:00$", "");
+    String text =
+        time.format(
+            addZone() == TIME_UTC
+                ? DateTimeFormatter.ISO_LOCAL_TIME
+                : DateTimeFormatter.ISO_LOCAL_DATE_TIME);
+    return hasZone() ? text + "Z" : text.replaceFirst("T00:00:00$", "");
   }
 
-  private static String formatNumber(BigDecimal number) {
+  /** Returns the canonical form of a number, or of a time in seconds. */
+  public static String formatNumber(BigDecimal number) {
     return number.stripTrailingZeros().toPlainString();
   }
 }

@@ -1,45 +1,14 @@
 package dev.keymine.storage.expression;
 
 import dev.keymine.storage.spi.DataType;
-import dev.keymine.storage.spi.TableColumn;
-import dev.keymine.storage.spi.TableSchema;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
-/** Converts {@linkplain RawValues raw values} and text to the numbers by which they are ordered. */
+/** Converts {@linkplain RawValues raw values} to the numbers by which they are ordered. */
 final class ValueOrder {
-  private static final Pattern NUMBER =
-      Pattern.compile("[+-]?(\\d{1,1000}(\\.\\d{0,1000})?|\\.\\d{1,1000})([eE][+-]?\\d{1,3})?");
-
   private ValueOrder() {}
-
-  /**
-   * Returns whether the text of {@code column} may stand for numbers or times, because its source
-   * has no types.
-   */
-  static boolean isUntyped(TableSchema schema, TableColumn column) {
-    return schema.format() == TableSchema.Format.CSV
-        || column.origin() == TableColumn.Origin.DIRECTORY;
-  }
-
-  static boolean isNumber(String text) {
-    return NUMBER.matcher(text).matches();
-  }
-
-  /**
-   * Parses an ISO 8601 date or timestamp, by default in UTC. A space may precede the offset, or
-   * {@code UTC}. Returns null for any other text.
-   */
-  static @Nullable BigDecimal parseEpochSeconds(String text) {
-    TimeRange range = TimeRange.parseText(text);
-    return range == null || !range.hasDay()
-        ? null
-        : addNanos(range.start().toEpochSecond(), range.start().getNano());
-  }
 
   static double convertToDouble(DataType type, byte[] value) {
     long bits = ByteBuffer.wrap(value).getLong();
@@ -62,7 +31,7 @@ final class ValueOrder {
     };
   }
 
-  private static BigDecimal addNanos(long seconds, int nanos) {
+  static BigDecimal addNanos(long seconds, int nanos) {
     return BigDecimal.valueOf(seconds).add(BigDecimal.valueOf(nanos, 9));
   }
 }

@@ -3,6 +3,7 @@ package dev.keymine.storage.iceberg;
 import dev.keymine.storage.lake.PartitionFilter;
 import dev.keymine.storage.lake.TablePaths;
 import dev.keymine.storage.parquet.RowGroups;
+import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.ShardFile;
@@ -47,7 +48,7 @@ final class ScanTranslator {
   }
 
   List<ShardFile> describeFiles(TableScan scan) throws IOException {
-    PartitionFilter filter = new PartitionFilter(options.where());
+    PartitionFilter filter = new PartitionFilter(options);
     List<FileScanTask> tasks = new ArrayList<>();
     List<String> locations = new ArrayList<>();
     try (CloseableIterable<FileScanTask> plannedTasks = scan.planFiles()) {
@@ -135,10 +136,10 @@ final class ScanTranslator {
       PartitionField field = fields.get(i);
       Object value = task.partition().get(i, Object.class);
       Type type = task.spec().partitionType().fields().get(i).type();
-      String typeName = Objects.toString(IcebergColumns.findType(type), "text");
+      DataType dataType = getDataType(type);
       if (field.transform().isIdentity()) {
         if (name.equals(schema.findColumnName(field.sourceId()))) {
-          return new PartitionFilter.Value(typeName, IcebergColumns.formatValue(type, value));
+          return PartitionFilter.Value.ofColumn(dataType, IcebergColumns.formatValue(type, value));
         }
       } else if (name.equals(field.name()) && !field.transform().isVoid()) {
         // Periods are counted from 1970, and users know them as in directory names.
@@ -146,11 +147,19 @@ final class ScanTranslator {
             Set.of("year", "month", "day", "hour").contains(field.transform().toString());
         return isPeriod && value != null
             ? new PartitionFilter.Value(
-                PartitionFilter.Value.PERIOD, formatPeriod(field, type, value))
-            : new PartitionFilter.Value(typeName, IcebergColumns.formatValue(type, value));
+                PartitionFilter.Source.PERIOD,
+                getDataType(schema.findType(field.sourceId())),
+                formatPeriod(field, type, value))
+            : PartitionFilter.Value.ofColumn(dataType, IcebergColumns.formatValue(type, value));
       }
     }
     return null;
+  }
+
+  /** The source column of a partition field may have been dropped. */
+  private static DataType getDataType(@Nullable Type type) {
+    return Objects.requireNonNullElse(
+        type == null ? null : IcebergColumns.findType(type), DataType.TEXT);
   }
 
   @SuppressWarnings("unchecked")

@@ -54,25 +54,6 @@ public final class ColumnConstant {
         : new ColumnConstant(type, null, parseBytes(type, text));
   }
 
-  /** Compares two texts that {@link #parseText} accepts, by value. */
-  public static int compareTexts(DataType type, String left, String right) {
-    return switch (type.kind()) {
-      case INT64, DECIMAL -> new BigDecimal(left).compareTo(new BigDecimal(right));
-      case FLOAT ->
-          Float.compare(
-              Float.parseFloat(normalizeFloat(left)) + 0.0f,
-              Float.parseFloat(normalizeFloat(right)) + 0.0f);
-      case DOUBLE ->
-          Double.compare(
-              Double.parseDouble(normalizeFloat(left)) + 0.0,
-              Double.parseDouble(normalizeFloat(right)) + 0.0);
-      default ->
-          type.isFixedWidth()
-              ? Long.compare(parseLong(type, left), parseLong(type, right))
-              : Arrays.compareUnsigned(parseBytes(type, left), parseBytes(type, right));
-    };
-  }
-
   private static long parseLong(DataType type, String text) {
     return switch (type.kind()) {
       case BOOLEAN ->

@@ -32,6 +32,7 @@ final class ColumnConverter {
   private final boolean padded;
 
   private final @Nullable LegacyCalendar calendar;
+  private final ArrowField.@Nullable WideInteger wideInteger;
 
   /** Added to each floating-point value: 0.0 makes -0.0 positive, and -0.0 changes nothing. */
   private final float zero;
@@ -43,6 +44,7 @@ final class ColumnConverter {
     this.target = new DataType(target.kind(), target.precision(), target.scale());
     calendar = leaf.calendar();
     source = getSourceType(leaf, target);
+    wideInteger = isWideInteger(leaf, target) ? leaf.arrowField().wideInteger() : null;
     if (!canConvert(leaf, target)) {
       throw new IllegalArgumentException(
           "column '%s' is %s, expected %s".formatted(column.name(), source, target));
@@ -70,7 +72,16 @@ final class ColumnConverter {
 
   /** A snapshot of release 0.1.0 records a duration as an integer. */
   private static DataType getSourceType(ParquetFooter.Leaf leaf, DataType target) {
-    return target.kind() == Kind.DURATION ? leaf.type() : ParquetTypes.getType(leaf.column());
+    return (target.kind() == Kind.DURATION || isWideInteger(leaf, target))
+        ? leaf.type()
+        : ParquetTypes.getType(leaf.column());
+  }
+
+  /** A snapshot of release 0.4.0 records a 128-bit integer as binary. */
+  private static boolean isWideInteger(ParquetFooter.Leaf leaf, DataType target) {
+    return target.kind() != Kind.BINARY
+        && leaf.type().kind() == Kind.DECIMAL
+        && ParquetTypes.getType(leaf.column()).kind() == Kind.BINARY;
   }
 
   ColumnSchema getColumn() {
@@ -252,7 +263,8 @@ final class ColumnConverter {
       }
       return output.array();
     }
-    if (kind == Kind.DECIMAL && (storesIntegers() || source.scale() != target.scale())) {
+    if (kind == Kind.DECIMAL
+        && (storesIntegers() || wideInteger != null || source.scale() != target.scale())) {
       ByteArrayOutputStream output = new ByteArrayOutputStream();
       for (int i = from; i < to; i++) {
         starts[i] = output.size();
@@ -285,7 +297,15 @@ final class ColumnConverter {
     byte[] data = input.getData();
     int start = input.readValue();
     BigInteger value;
-    if (!storesIntegers()) {
+    if (wideInteger != null) {
+      byte[] bytes = Arrays.copyOfRange(data, start, input.getPosition());
+      // A zero above the most significant byte keeps an unsigned value positive.
+      value =
+          parseLittleEndian(
+              wideInteger == ArrowField.WideInteger.SIGNED
+                  ? bytes
+                  : Arrays.copyOf(bytes, bytes.length + 1));
+    } else if (!storesIntegers()) {
       value = new BigInteger(data, start, input.getPosition() - start);
     } else {
       long bits =

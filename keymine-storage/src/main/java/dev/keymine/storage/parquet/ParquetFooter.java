@@ -48,7 +48,8 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
       ColumnSchema column,
       DataType type,
       @Nullable LegacyCalendar calendar,
-      @Nullable String collation) {}
+      @Nullable String collation,
+      ArrowField arrowField) {}
 
   static ParquetFooter readFooter(VerifiedFile file) throws IOException {
     FileMetaData metadata = ParquetMetadataReader.readMetadata(file);
@@ -79,7 +80,7 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
     private final FileSchema schema;
     private final Iterator<SchemaElement> elements;
     private final Map<String, String> keyValues;
-    private final Map<List<String>, Integer> durationScales;
+    private final Map<List<String>, ArrowField> arrowFields;
     private final SparkSchema sparkSchema;
     private final List<Field> fields = new ArrayList<>();
 
@@ -88,8 +89,8 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
       elements = metadata.schema().listIterator(1);
       keyValues = metadata.keyValueMetadata();
       sparkSchema = SparkSchema.parseMetadata(keyValues);
-      String arrowSchema = keyValues.get(ArrowDurations.METADATA_KEY);
-      durationScales = arrowSchema == null ? Map.of() : ArrowDurations.parseScales(arrowSchema);
+      String arrowSchema = keyValues.get(ArrowField.METADATA_KEY);
+      arrowFields = arrowSchema == null ? Map.of() : ArrowField.parseSchema(arrowSchema);
     }
 
     List<Field> collectFields() {
@@ -129,14 +130,13 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
     private Leaf createLeaf(ColumnSchema stored, List<String> path) {
       ColumnSchema column = ParquetTypes.dropInvalidAnnotation(stored);
       DataType type = ParquetTypes.getType(column);
-      Integer scale = durationScales.get(path);
+      ArrowField arrowField = arrowFields.getOrDefault(path, ArrowField.PLAIN);
       return new Leaf(
           column,
-          scale != null && type.kind() == DataType.Kind.INT64
-              ? new DataType(DataType.Kind.DURATION, 0, scale)
-              : type,
+          arrowField.refineType(column, type),
           LegacyCalendar.findCalendar(keyValues, column, type),
-          type.equals(DataType.TEXT) ? sparkSchema.collations().get(path) : null);
+          type.equals(DataType.TEXT) ? sparkSchema.collations().get(path) : null,
+          arrowField);
     }
   }
 

@@ -11,7 +11,9 @@ import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToIntFunction;
 
 /** Reads and merges the schemas of Parquet files. */
@@ -47,7 +49,15 @@ public final class ParquetSchemas {
   private static TableSchema createSchema(DataFile data, ParquetFooter footer) {
     List<TableColumn> columns = listColumns(footer.fields());
     InputErrors.checkColumnCount(data, columns.size());
+    Map<String, String> columnTypes = new HashMap<>();
+    for (int i = 0; i < columns.size(); i++) {
+      ParquetFooter.Leaf leaf = footer.fields().get(i).leaf();
+      if (leaf != null && leaf.arrowField().hasOrderedCategories()) {
+        columnTypes.put(columns.get(i).name(), TableSchema.UNKNOWN_ENUM);
+      }
+    }
     return TableSchema.ofParquet(columns)
+        .addColumnTypes(columnTypes)
         .withPaths(footer.fields().stream().map(ParquetFooter.Field::path).toList());
   }
 

@@ -28,6 +28,10 @@ public record Snapshot(
     this(id, name, schema, shards, SnapshotSource.ofFiles(null), List.of());
   }
 
+  public Snapshot withSchema(TableSchema newSchema) {
+    return new Snapshot(id, name, newSchema, shards, source, columnShapes);
+  }
+
   public Snapshot withShards(List<Shard> newShards) {
     return new Snapshot(id, name, schema, newShards, source, columnShapes);
   }

@@ -5,6 +5,9 @@ import dev.keymine.common.KeymineException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param s3Endpoint the URL of the object store; null for the default of the process that reads
  * @param partitionTimeZone the zone of the Delta timestamp partitions that have no offset; null if
  *     unknown
+ * @param columnTypes see {@link TableSchema#columnTypes}
  */
 public record TableOptions(
     @Nullable List<String> partitionColumns,
@@ -25,10 +29,12 @@ public record TableOptions(
     @Nullable Long version,
     @Nullable String where,
     @Nullable String s3Endpoint,
-    @Nullable String partitionTimeZone) {
+    @Nullable String partitionTimeZone,
+    Map<String, String> columnTypes) {
   public static final TableOptions DEFAULT = new TableOptions(null, false, null, null, null, null);
 
   public TableOptions {
+    columnTypes = new TreeMap<>(Objects.requireNonNullElse(columnTypes, Map.of()));
     // The URL is stored and shown, so it must have no place for a secret, and is not repeated here.
     if (s3Endpoint != null
         && !s3Endpoint.matches(
@@ -50,12 +56,29 @@ public record TableOptions(
     }
   }
 
+  /** Declares no types. */
+  public TableOptions(
+      @Nullable List<String> partitionColumns,
+      boolean unionByName,
+      @Nullable Long version,
+      @Nullable String where,
+      @Nullable String s3Endpoint,
+      @Nullable String partitionTimeZone) {
+    this(partitionColumns, unionByName, version, where, s3Endpoint, partitionTimeZone, Map.of());
+  }
+
   public TableOptions withPartitionColumns(List<String> names) {
-    return new TableOptions(names, unionByName, version, where, s3Endpoint, partitionTimeZone);
+    return new TableOptions(
+        names, unionByName, version, where, s3Endpoint, partitionTimeZone, columnTypes);
+  }
+
+  public TableOptions withColumnTypes(Map<String, String> types) {
+    return new TableOptions(
+        partitionColumns, unionByName, version, where, s3Endpoint, partitionTimeZone, types);
   }
 
   public TableOptions withoutFilter() {
     return new TableOptions(
-        partitionColumns, unionByName, version, null, s3Endpoint, partitionTimeZone);
+        partitionColumns, unionByName, version, null, s3Endpoint, partitionTimeZone, columnTypes);
   }
 }

@@ -16,13 +16,19 @@ import org.jspecify.annotations.Nullable;
  * @param csvDialect present exactly if the format is CSV
  * @param dottedPaths by column name with a dot, the paths of the fields that it stands for in any
  *     file. A column is omitted if its only path is its name split at each dot.
+ * @param columnTypes by column name, the declared type under which conditions, orderings and joins
+ *     compare its values. Keys and dependencies ignore it.
  */
 public record TableSchema(
     List<TableColumn> columns,
     Format format,
     @Nullable CsvDialect csvDialect,
-    Map<String, List<List<String>>> dottedPaths) {
+    Map<String, List<List<String>>> dottedPaths,
+    Map<String, String> columnTypes) {
   public static final int MAX_COLUMN_COUNT = 1024;
+
+  /** The declared type of ordered categories whose order is unknown. */
+  public static final String UNKNOWN_ENUM = "enum";
 
   /** The format of every file of a table. */
   public enum Format {
@@ -35,6 +41,16 @@ public record TableSchema(
     format = Objects.requireNonNullElse(format, csvDialect == null ? Format.PARQUET : Format.CSV);
     // Absent from the snapshots that release 0.3.0 stored.
     dottedPaths = Objects.requireNonNullElse(dottedPaths, Map.of());
+    columnTypes = Objects.requireNonNullElse(columnTypes, Map.of());
+  }
+
+  /** Declares no types. */
+  public TableSchema(
+      List<TableColumn> columns,
+      Format format,
+      @Nullable CsvDialect csvDialect,
+      Map<String, List<List<String>>> dottedPaths) {
+    this(columns, format, csvDialect, dottedPaths, Map.of());
   }
 
   public TableSchema(List<TableColumn> columns, CsvDialect csvDialect) {
@@ -59,21 +75,33 @@ public record TableSchema(
   }
 
   public TableSchema withColumns(List<TableColumn> newColumns) {
-    return new TableSchema(newColumns, format, csvDialect, dottedPaths);
+    return new TableSchema(newColumns, format, csvDialect, dottedPaths, columnTypes);
+  }
+
+  /** Returns this schema with {@code types}, which replace earlier ones of the same columns. */
+  public TableSchema addColumnTypes(Map<String, String> types) {
+    Map<String, String> allTypes = new TreeMap<>(columnTypes);
+    allTypes.putAll(types);
+    return new TableSchema(columns, format, csvDialect, dottedPaths, allTypes);
   }
 
   /** Returns this schema with {@code names}, which differ from its own at most in case. */
   public TableSchema withSpellings(List<String> names) {
     List<TableColumn> renamed = new ArrayList<>();
     List<List<List<String>>> paths = new ArrayList<>();
+    Map<String, String> types = new TreeMap<>();
     for (TableColumn column : columns) {
       String name = names.get(renamed.size());
+      if (columnTypes.containsKey(column.name())) {
+        types.put(name, columnTypes.get(column.name()));
+      }
       renamed.add(
           new TableColumn(
               name, column.type(), column.unsupportedReason(), column.origin(), column.field()));
       paths.add(listPaths(column).stream().map(path -> respellPath(path, name)).toList());
     }
-    return withColumns(renamed).withAlternativePaths(paths);
+    return new TableSchema(renamed, format, csvDialect, dottedPaths, types)
+        .withAlternativePaths(paths);
   }
 
   /** Returns {@code path} in the case of {@code name}, unless they differ in more than that. */
@@ -104,7 +132,7 @@ public record TableSchema(
         pathsByName.put(name, pathsByColumn.get(i));
       }
     }
-    return new TableSchema(columns, format, csvDialect, pathsByName);
+    return new TableSchema(columns, format, csvDialect, pathsByName, columnTypes);
   }
 
   /** Returns the field paths that {@code column} has in any file, with the outermost name first. */

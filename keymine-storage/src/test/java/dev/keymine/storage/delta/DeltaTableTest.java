@@ -13,7 +13,6 @@ import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TableSource;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -111,7 +110,7 @@ class DeltaTableTest {
     createTable("timestamp", "'v'");
     addRow(1, "'v':'2026-03-01 10:00:00'");
     addRow(2, "'v':'2026-03-01T09:00:00.000000Z'");
-    assertThat(readLines(1L, null)).containsExactly("1,2026-03-01T10:00:00Z");
+    assertThat(readLines(1L, null)).containsExactly("1,2026-03-01T10:00:00");
     assertThatThrownBy(() -> readLines(null, null))
         .hasMessageContainingAll("'v'", "--partition-time-zone");
     assertThat(readLines(null, "Europe/Berlin"))
@@ -120,11 +119,11 @@ class DeltaTableTest {
 
   /** A writer in Europe/Berlin records this value for 09:00Z, and a writer in UTC for 10:00Z. */
   @Test
-  @ExpectedFailure(bug = "K11", message = "1,2026-03-01T10:00:00Z")
-  void readsATimestampPartitionInItsWritersZone() throws Exception {
+  void readsAPartitionWithoutAnOffsetAsALocalTime() throws Exception {
     createTable("timestamp", "'v'");
     addRow(1, "'v':'2026-03-01 10:00:00'");
-    assertThat(readLines(null, null)).containsExactly("1,2026-03-01T09:00:00Z");
+    assertThat(readLines(null, null)).containsExactly("1,2026-03-01T10:00:00");
+    assertThat(readLines(null, "Europe/Berlin")).containsExactly("1,2026-03-01T09:00:00Z");
   }
 
   @Test

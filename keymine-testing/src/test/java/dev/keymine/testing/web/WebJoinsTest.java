@@ -53,6 +53,22 @@ class WebJoinsTest extends WebTestBase {
   }
 
   @Test
+  void listsTheOrphansOfAJoinWithItsColumnTypes() throws IOException {
+    createSnapshot("accounts", "customer_id\n" + formatRows(52, i -> "K" + i));
+    browser.clickLabel("Joins");
+    browser.selectValue("left", "customers");
+    browser.selectValue("right", "accounts");
+    browser.selectValue("left_column_0", "customer_id");
+    browser.typeText("column_types", "left.customer_id=integer:C1234\ncustomer_id=integer:K1234");
+    browser.clickLabel("Count");
+
+    assertThat(browser.waitForText("Full join")).contains("Orphan rows 0 1");
+    browser.clickLabel("List rows");
+    browser.waitForText("is violated by 1 row");
+    assertThat(browser.listTexts(".rows .value")).containsExactly("K51");
+  }
+
+  @Test
   void joinsOnSeveralColumnsOfDifferentNames() {
     openJoinForm("customers");
     browser.clickLabel("Add a pair of columns");

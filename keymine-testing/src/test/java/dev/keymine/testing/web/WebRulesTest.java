@@ -113,6 +113,24 @@ class WebRulesTest extends WebTestBase {
   }
 
   @Test
+  void asksForTheTypeOfAnOrderedColumn() throws IOException {
+    uploadFile("shipped.csv", "id,shipped\n1,31.12.26\n1,08.01.27\n");
+    browser.selectValue("lhs", "id");
+    browser.clickLabel("Check");
+    browser.clickLabel("List rows");
+    browser.waitForText("List again");
+    browser.selectValue("rows", "minority");
+    browser.typeText("keep_by", "shipped desc\n");
+    assertThat(browser.waitForText("“Column types”: shipped=TYPE")).doesNotContain("--");
+    browser.waitForText("List again");
+    browser.typeText("column_types", "shipped=date:dd.MM.yy");
+    browser.saveScreenshot("violations-column-types");
+    browser.clickLabel("List again");
+    browser.waitForText("Download all as CSV");
+    assertThat(browser.listTexts(".rows .value")).containsExactly("1", "31.12.26");
+  }
+
+  @Test
   void drawsAccidentalDependenciesDifferently() throws IOException {
     uploadFile(
         "chance.csv",

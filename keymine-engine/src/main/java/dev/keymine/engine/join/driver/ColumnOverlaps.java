@@ -4,8 +4,8 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.storage.expression.ComparedColumn;
 import dev.keymine.storage.expression.ValueDomain;
-import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
@@ -31,17 +31,17 @@ final class ColumnOverlaps {
                   columnsByTable.size(),
                   index,
                   column.name(),
-                  column.type(),
+                  ComparedColumn.ofJoinColumn(table.schema(), index),
                   new EnumMap<>(ValueDomain.class)));
         }
       }
       columnsByTable.add(columns);
     }
-    List<DataType> types = streamColumns().map(SearchedColumn::type).distinct().toList();
+    List<SearchedColumn> allColumns = streamColumns().toList();
     List<JoinKey> keys = new ArrayList<>();
-    for (SearchedColumn column : streamColumns().toList()) {
-      for (DataType otherType : types) {
-        ValueDomain domain = ValueDomain.findCommonDomain(column.type(), otherType);
+    for (SearchedColumn column : allColumns) {
+      for (SearchedColumn other : allColumns) {
+        ValueDomain domain = column.findCommonDomain(other);
         if (domain != null && column.keyIndexes().putIfAbsent(domain, keys.size()) == null) {
           keys.add(
               new JoinKey(
@@ -49,7 +49,7 @@ final class ColumnOverlaps {
                   List.of(column.columnIndex()),
                   List.of(domain),
                   null,
-                  /* keepsInvalidText= */ false));
+                  JoinKey.InvalidText.OMIT));
         }
       }
     }
@@ -71,7 +71,7 @@ final class ColumnOverlaps {
   List<Overlap> listOverlaps(int tableIndex, SearchedColumn referenced) {
     List<Overlap> overlaps = new ArrayList<>();
     for (SearchedColumn column : columnsByTable.get(tableIndex)) {
-      ValueDomain domain = ValueDomain.findCommonDomain(column.type(), referenced.type());
+      ValueDomain domain = column.findCommonDomain(referenced);
       if (domain == null) {
         continue;
       }

@@ -14,7 +14,6 @@ import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.lattice.ColumnShape;
-import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
@@ -52,12 +51,10 @@ public final class ForeignKeyFinder {
           side.stream().map(SearchedColumn::columnIndex).toList(),
           IntStream.range(0, side.size())
               .mapToObj(i ->
-                  Objects.requireNonNull(
-                      ValueDomain.findCommonDomain(
-                          columns.get(i).type(), referencedColumns.get(i).type())))
+                  Objects.requireNonNull(columns.get(i).findCommonDomain(referencedColumns.get(i))))
               .toList(),
           null,
-          /* keepsInvalidText= */ true);
+          JoinKey.InvalidText.KEEP);
     }
   }
 

@@ -1,9 +1,10 @@
 package dev.keymine.engine.join.driver;
 
+import dev.keymine.storage.expression.ComparedColumn;
 import dev.keymine.storage.expression.ValueDomain;
-import dev.keymine.storage.spi.DataType;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A column in the search for foreign keys.
@@ -14,14 +15,18 @@ record SearchedColumn(
     int tableIndex,
     int columnIndex,
     String name,
-    DataType type,
+    ComparedColumn compared,
     Map<ValueDomain, Integer> keyIndexes) {
+  @Nullable ValueDomain findCommonDomain(SearchedColumn other) {
+    return compared.findCommonDomain(other.compared);
+  }
+
   int getKeyIndex(ValueDomain domain) {
     return Objects.requireNonNull(keyIndexes.get(domain));
   }
 
   /** Returns the key that has every value of the column, unconverted. */
   int getOwnKeyIndex() {
-    return getKeyIndex(ValueDomain.ofType(type));
+    return getKeyIndex(compared.getDomain());
   }
 }

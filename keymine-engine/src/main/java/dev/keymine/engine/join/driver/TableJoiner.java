@@ -207,7 +207,7 @@ public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
         JobSnapshots.findColumns(snapshots.own(), rule.lhs()),
         Objects.requireNonNull(rule.references()).findDomains(rule.lhs(), snapshots),
         rule.settings().where(),
-        /* keepsInvalidText= */ true);
+        JoinKey.InvalidText.CHECK);
   }
 
   private ValueShuffle createShuffle(List<Rule> rules) {
@@ -223,7 +223,7 @@ public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
               JobSnapshots.findColumns(other, reference.columns()),
               keys.getLast().domains(),
               null,
-              /* keepsInvalidText= */ true));
+              JoinKey.InvalidText.CHECK));
     }
     return new ValueShuffle(session, tables, keys);
   }

@@ -1,8 +1,10 @@
 package dev.keymine.engine.join.protocol;
 
+import dev.keymine.storage.expression.ComparedColumn;
 import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.spi.DataType;
+import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,16 +16,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param domains by column
  * @param where the {@code RowCondition} that selects the rows, or null for all
- * @param keepsInvalidText whether text without a canonical form is {@link #INVALID_PREFIX} followed
- *     by that text, which equals no value of another type. Otherwise it is NULL.
+ * @param invalidText what becomes of undeclared text without a canonical form
  */
 public record JoinKey(
     int tableIndex,
     List<Integer> columnIndexes,
     List<ValueDomain> domains,
     @Nullable String where,
-    boolean keepsInvalidText) {
+    InvalidText invalidText) {
   public static final byte INVALID_PREFIX = '?';
+
+  /** The treatments of text that is no plain value of its domain. */
+  public enum InvalidText {
+    /** It is NULL. */
+    OMIT,
+    /**
+     * It is {@link #INVALID_PREFIX} followed by that text, which equals no value of another type.
+     */
+    KEEP,
+    /** As {@link #KEEP}, but text that may be a value in another notation is an error. */
+    CHECK
+  }
+
+  public List<ComparedColumn> listColumns(TableSchema schema) {
+    return columnIndexes.stream().map(index -> ComparedColumn.ofJoinColumn(schema, index)).toList();
+  }
 
   /** Returns the columns of a value as users read them. */
   public List<String> formatValue(byte[] value) {

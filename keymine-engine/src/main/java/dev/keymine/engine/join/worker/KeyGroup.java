@@ -3,8 +3,8 @@ package dev.keymine.engine.join.worker;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.engine.join.protocol.ValueScan;
+import dev.keymine.storage.expression.ComparedColumn;
 import dev.keymine.storage.expression.ValueDomain;
-import dev.keymine.storage.spi.DataType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,28 +13,28 @@ import java.util.Map;
  * The keys that one read serves. A single text column is combined as text, and only its distinct
  * values are converted to the domain of each key.
  *
+ * @param columns those of {@code readKey}
  * @param keys by key index
  */
-record KeyGroup(JoinKey readKey, DataType firstType, Map<Integer, JoinKey> keys) {
+record KeyGroup(JoinKey readKey, List<ComparedColumn> columns, Map<Integer, JoinKey> keys) {
   /** Returns the groups of the keys of one table. */
   static List<KeyGroup> groupKeys(ValueScan scan, int tableIndex) {
     Map<JoinKey, KeyGroup> groups = new LinkedHashMap<>();
     for (int index = 0; index < scan.keys().size(); index++) {
       JoinKey key = scan.keys().get(index);
       if (key.tableIndex() == tableIndex) {
-        DataType type =
-            scan.schemas().get(tableIndex).columns().get(key.columnIndexes().getFirst()).type();
+        List<ComparedColumn> columns = key.listColumns(scan.schemas().get(tableIndex));
         JoinKey readKey =
-            key.columnIndexes().size() == 1 && ValueDomain.ofType(type) == ValueDomain.TEXT
+            columns.size() == 1 && columns.getFirst().isStoredAsText()
                 ? new JoinKey(
                     tableIndex,
                     key.columnIndexes(),
                     List.of(ValueDomain.TEXT),
                     key.where(),
-                    key.keepsInvalidText())
+                    key.invalidText())
                 : key;
         groups
-            .computeIfAbsent(readKey, _ -> new KeyGroup(readKey, type, new LinkedHashMap<>()))
+            .computeIfAbsent(readKey, _ -> new KeyGroup(readKey, columns, new LinkedHashMap<>()))
             .keys
             .put(index, key);
       }
@@ -49,7 +49,7 @@ record KeyGroup(JoinKey readKey, DataType firstType, Map<Integer, JoinKey> keys)
     }
     ValueBuffer converted = new ValueBuffer(values.getCount(), 0);
     var _ =
-        new ValueConverter(firstType, key.domains().getFirst(), key.keepsInvalidText())
+        new ValueConverter(columns.getFirst(), key.domains().getFirst(), key.invalidText())
             .convertValues(values.getValues(), values.getCount(), converted);
     return converted;
   }

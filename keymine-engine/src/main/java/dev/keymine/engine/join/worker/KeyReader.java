@@ -4,10 +4,10 @@ import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.engine.join.protocol.ByteCursor;
 import dev.keymine.engine.join.protocol.JoinKey;
+import dev.keymine.storage.expression.ComparedColumn;
 import dev.keymine.storage.expression.RowCondition;
 import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.RowBatch;
-import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -25,6 +25,7 @@ final class KeyReader {
   private final ValueBuffer tuples = new ValueBuffer(BLOCK_ROW_COUNT, 0);
   private final int[] starts = new int[BLOCK_ROW_COUNT];
   private final int[] lengths = new int[BLOCK_ROW_COUNT];
+  private final boolean[] nulls = new boolean[BLOCK_ROW_COUNT];
 
   /** The columns of a key before its last one. A batch decodes only one column at a time. */
   private final List<BufferedColumn> bufferedColumns = new ArrayList<>();
@@ -40,7 +41,7 @@ final class KeyReader {
    */
   int readKey(
       RowBatch batch,
-      TableSchema schema,
+      List<ComparedColumn> columns,
       JoinKey key,
       @Nullable RowCondition condition,
       BlockConsumer consumer) {
@@ -53,21 +54,15 @@ final class KeyReader {
         bufferedColumns.subList(0, lastIndex).toArray(BufferedColumn[]::new);
     for (int index = 0; index < lastIndex; index++) {
       prefixColumns[index].resetRows(batch.getRowCount());
-      readColumn(batch, schema, key, index, prefixColumns[index]::appendBlock);
+      readColumn(batch, columns, key, index, selected, prefixColumns[index]::appendBlock);
     }
     readColumn(
         batch,
-        schema,
+        columns,
         key,
         lastIndex,
-        (values, firstRowIndex, rowCount) -> {
-          ColumnValues.Bytes block = values;
-          if (selected != null) {
-            for (int i = 0; i < rowCount; i++) {
-              lengths[i] = selected.get(firstRowIndex + i) ? block.lengths()[i] : -1;
-            }
-            block = new ColumnValues.Bytes(block.data(), block.starts(), lengths);
-          }
+        selected,
+        (block, firstRowIndex, rowCount) -> {
           if (lastIndex == 0) {
             consumer.acceptBlock(block, firstRowIndex, rowCount);
             return;
@@ -84,13 +79,15 @@ final class KeyReader {
   }
 
   private void readColumn(
-      RowBatch batch, TableSchema schema, JoinKey key, int index, BlockConsumer consumer) {
+      RowBatch batch,
+      List<ComparedColumn> columns,
+      JoinKey key,
+      int index,
+      @Nullable BitSet selected,
+      BlockConsumer consumer) {
     int columnIndex = key.columnIndexes().get(index);
     ValueConverter converter =
-        new ValueConverter(
-            schema.columns().get(columnIndex).type(),
-            key.domains().get(index),
-            key.keepsInvalidText());
+        new ValueConverter(columns.get(index), key.domains().get(index), key.invalidText());
     batch.readBlocks(
         columnIndex,
         BLOCK_ROW_COUNT,
@@ -99,8 +96,10 @@ final class KeyReader {
 
           @Override
           public void acceptValues(ColumnValues values, int rowCount) {
+            ColumnValues block =
+                selected == null ? values : selectValues(values, selected, rowIndex, rowCount);
             consumer.acceptBlock(
-                converter.convertValues(values, rowCount, converted), rowIndex, rowCount);
+                converter.convertValues(block, rowCount, converted), rowIndex, rowCount);
             rowIndex += rowCount;
           }
 
@@ -111,6 +110,25 @@ final class KeyReader {
                 new ColumnValues.Bytes(values.entries().data(), starts, lengths), rowCount);
           }
         });
+  }
+
+  /** Makes the other rows NULL before the conversion, which may refuse their values. */
+  private ColumnValues selectValues(
+      ColumnValues values, BitSet selected, int firstRowIndex, int rowCount) {
+    return switch (values) {
+      case ColumnValues.Bytes bytes -> {
+        for (int i = 0; i < rowCount; i++) {
+          lengths[i] = selected.get(firstRowIndex + i) ? bytes.lengths()[i] : -1;
+        }
+        yield new ColumnValues.Bytes(bytes.data(), bytes.starts(), lengths);
+      }
+      case ColumnValues.Longs(long[] numbers, boolean[] storedNulls) -> {
+        for (int i = 0; i < rowCount; i++) {
+          nulls[i] = !selected.get(firstRowIndex + i) || (storedNulls != null && storedNulls[i]);
+        }
+        yield new ColumnValues.Longs(numbers, nulls);
+      }
+    };
   }
 
   private void appendTuple(

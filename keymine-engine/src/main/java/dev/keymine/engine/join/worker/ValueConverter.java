@@ -3,12 +3,15 @@ package dev.keymine.engine.join.worker;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.engine.join.protocol.JoinKey;
+import dev.keymine.storage.expression.ComparedColumn;
 import dev.keymine.storage.expression.ValueDomain;
+import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.DataType;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the values of one column to the canonical form of a {@link ValueDomain}. Not
@@ -25,26 +28,34 @@ final class ValueConverter {
   /** A sign, a point and 20 digits. */
   private static final int MAX_DECIMAL_LENGTH = 22;
 
+  private final ComparedColumn column;
   private final DataType type;
   private final ValueDomain domain;
-  private final boolean keepsInvalidText;
+  private final JoinKey.InvalidText invalidText;
   private final byte[] digits = new byte[MAX_DECIMAL_LENGTH + Words.PADDING_BYTES];
 
-  ValueConverter(DataType type, ValueDomain domain, boolean keepsInvalidText) {
-    this.type = type;
+  ValueConverter(ComparedColumn column, ValueDomain domain, JoinKey.InvalidText invalidText) {
+    this.column = column;
+    type = column.getType();
     this.domain = domain;
-    this.keepsInvalidText = keepsInvalidText;
+    this.invalidText = invalidText;
   }
 
   /** Returns the canonical values, which may be in {@code buffer}. */
   ColumnValues.Bytes convertValues(ColumnValues values, int count, ValueBuffer buffer) {
     buffer.clear();
-    switch (values) {
-      case ColumnValues.Bytes bytes when domain == ValueDomain.TEXT -> {
-        return bytes;
+    boolean isText = column.isStoredAsText();
+    if (values instanceof ColumnValues.Bytes bytes && isText && domain == ValueDomain.TEXT) {
+      return bytes;
+    }
+    if (column.isDeclared() || domain == ValueDomain.TEXT) {
+      for (int i = 0; i < count; i++) {
+        appendDeclaredValue(RawValues.copyValue(values, i), buffer);
       }
+      return buffer.getValues();
+    }
+    switch (values) {
       case ColumnValues.Bytes(byte[] data, int[] starts, int[] lengths) -> {
-        boolean isText = ValueDomain.ofType(type) == ValueDomain.TEXT;
         for (int i = 0; i < count; i++) {
           if (lengths[i] < 0) {
             buffer.allocate(-1);
@@ -67,6 +78,17 @@ final class ValueConverter {
       }
     }
     return buffer.getValues();
+  }
+
+  /** Appends a value of a join in which either side has a declared type. */
+  private void appendDeclaredValue(byte @Nullable [] value, ValueBuffer buffer) {
+    if (value == null) {
+      buffer.allocate(-1);
+    } else if (domain == ValueDomain.TEXT) {
+      appendBytes(column.convertToText(value), buffer);
+    } else {
+      appendString(ValueDomain.formatNumber(column.parseDeclaredValue(value)), buffer);
+    }
   }
 
   private void appendLong(long value, ValueBuffer buffer) {
@@ -128,7 +150,10 @@ final class ValueConverter {
     String canonical = domain.convertText(data, start, length);
     if (canonical != null) {
       appendString(canonical, buffer);
-    } else if (keepsInvalidText) {
+    } else if (invalidText != JoinKey.InvalidText.OMIT) {
+      if (invalidText == JoinKey.InvalidText.CHECK && domain.hasNotations()) {
+        column.checkUnequal(Arrays.copyOfRange(data, start, start + length), domain);
+      }
       int position = buffer.allocate(1 + length);
       buffer.getData()[position] = JoinKey.INVALID_PREFIX;
       System.arraycopy(data, start, buffer.getData(), position + 1, length);
@@ -162,7 +187,10 @@ final class ValueConverter {
   }
 
   private static void appendString(String text, ValueBuffer buffer) {
-    byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
+    appendBytes(text.getBytes(StandardCharsets.ISO_8859_1), buffer);
+  }
+
+  private static void appendBytes(byte[] bytes, ValueBuffer buffer) {
     int position = buffer.allocate(bytes.length);
     System.arraycopy(bytes, 0, buffer.getData(), position, bytes.length);
   }

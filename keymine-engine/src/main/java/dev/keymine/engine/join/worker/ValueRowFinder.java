@@ -100,7 +100,7 @@ final class ValueRowFinder {
     split.parse(batch ->
         reader.readKey(
             batch,
-            request.scan().schemas().get(key.tableIndex()),
+            key.listColumns(request.scan().schemas().get(key.tableIndex())),
             key,
             files.compileCondition(key),
             (values, _, rowCount) -> {

@@ -95,7 +95,7 @@ final class ValueScanner {
         long selectedCount =
             combiner.reader.readKey(
                 batch,
-                scan.schemas().get(tableIndex),
+                group.columns(),
                 group.readKey(),
                 files.compileCondition(group.readKey()),
                 (values, firstRowIndex, rowCount) -> {

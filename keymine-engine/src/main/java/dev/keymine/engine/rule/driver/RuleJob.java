@@ -1,6 +1,7 @@
 package dev.keymine.engine.rule.driver;
 
 import dev.keymine.api.Contract;
+import dev.keymine.api.JobColumnTypes;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobType;
 import dev.keymine.api.PartialReason;
@@ -80,7 +81,8 @@ public final class RuleJob implements JobKind<RuleOutcome> {
       boolean waitsForShards) {
     JobOptions options = specification.options();
     options.checkColumns(specification.snapshot().schema());
-    Objects.requireNonNull(options.task()).checkReferences(specification.getSnapshots());
+    JobSnapshots snapshots = JobColumnTypes.declareTypes(options, specification.getSnapshots());
+    Objects.requireNonNull(options.task()).checkReferences(snapshots);
     // Each stated rule has its own treatment of NULL, which RulePlan expresses in columns.
     JobOptions sessionOptions =
         options.getType() == JobType.APPROXIMATE ? options : options.withEqualNulls();
@@ -88,11 +90,11 @@ public final class RuleJob implements JobKind<RuleOutcome> {
         context,
         new JobSpecification(
                 specification.tag(),
-                specification.snapshot(),
+                snapshots.own(),
                 sessionOptions,
                 specification.remainingMillis(),
                 specification.driverMemoryBytes())
-            .withReferencedSnapshots(specification.referencedSnapshots()),
+            .withReferencedSnapshots(snapshots.referenced()),
         listener,
         config,
         new RuleJob(rowOutput, waitsForShards, options.nullsDistinct()));
@@ -176,7 +178,10 @@ public final class RuleJob implements JobKind<RuleOutcome> {
     } else if (task.contract() != null) {
       ContractChecker checker =
           new ContractChecker(session, task.contract(), defaultNulls, memoryBytes);
-      return () -> foreignKeys.addChecks(checker.checkContract());
+      return () ->
+          foreignKeys
+              .addChecks(checker.checkContract())
+              .withColumnTypes(specification.options().columnTypes());
     }
     return new ViolationLister(session, defaultNulls, memoryBytes, rowOutput, foreignKeys)
         ::writeViolations;

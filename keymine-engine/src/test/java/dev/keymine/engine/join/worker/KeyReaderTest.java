@@ -60,7 +60,9 @@ class KeyReaderTest {
     RowBatch batch = createBatch(rowCount, List.of(firstLength, secondLength, thirdLength));
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long initialBytes = threads.getCurrentThreadAllocatedBytes();
-    int selectedCount = new KeyReader().readKey(batch, SCHEMA, createKey(3), null, (_, _, _) -> {});
+    int selectedCount =
+        new KeyReader()
+            .readKey(batch, createKey(3).listColumns(SCHEMA), createKey(3), null, (_, _, _) -> {});
     assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(16 << 20);
     assertThat(selectedCount).isEqualTo(rowCount);
   }
@@ -88,7 +90,7 @@ class KeyReaderTest {
       List<List<String>> actual = new ArrayList<>();
       reader.readKey(
           batch,
-          SCHEMA,
+          key.listColumns(SCHEMA),
           key,
           condition,
           (values, firstRowIndex, rowCount) -> {
@@ -108,7 +110,7 @@ class KeyReaderTest {
         List.of(0, 1, 2).subList(0, columnCount),
         Collections.nCopies(columnCount, ValueDomain.TEXT),
         null,
-        /* keepsInvalidText= */ true);
+        JoinKey.InvalidText.KEEP);
   }
 
   private RowBatch createBatch(int rowCount, List<Integer> valueLengths) {

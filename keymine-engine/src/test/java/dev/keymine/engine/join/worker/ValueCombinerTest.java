@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.join.protocol.JoinKey;
+import dev.keymine.storage.expression.ComparedColumn;
 import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.DataType;
@@ -21,8 +22,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ValueCombinerTest {
   private static final JoinKey KEY =
-      new JoinKey(0, List.of(0), List.of(ValueDomain.TEXT), null, /* keepsInvalidText= */ true);
-  private static final KeyGroup GROUP = new KeyGroup(KEY, DataType.TEXT, Map.of(0, KEY, 1, KEY));
+      new JoinKey(0, List.of(0), List.of(ValueDomain.TEXT), null, JoinKey.InvalidText.KEEP);
+  private static final KeyGroup GROUP =
+      new KeyGroup(
+          KEY, List.of(new ComparedColumn("value", DataType.TEXT, null)), Map.of(0, KEY, 1, KEY));
   private static final int BLOCK_COUNT = 60;
   private static final int BLOCK_ROW_COUNT = 500;
 

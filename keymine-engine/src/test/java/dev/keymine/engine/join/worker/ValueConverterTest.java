@@ -3,6 +3,8 @@ package dev.keymine.engine.join.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.encoding.values.ValueBuffer;
+import dev.keymine.engine.join.protocol.JoinKey;
+import dev.keymine.storage.expression.ComparedColumn;
 import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.spi.ColumnValues;
@@ -76,7 +78,9 @@ class ValueConverterTest {
 
   private static String convertValue(DataType type, ValueDomain domain, ColumnValues column) {
     ColumnValues converted =
-        new ValueConverter(type, domain, true).convertValues(column, 1, new ValueBuffer(0, 0));
+        new ValueConverter(
+                new ComparedColumn("value", type, null), domain, JoinKey.InvalidText.KEEP)
+            .convertValues(column, 1, new ValueBuffer(0, 0));
     return new String(RawValues.copyValue(converted, 0), StandardCharsets.UTF_8);
   }
 }

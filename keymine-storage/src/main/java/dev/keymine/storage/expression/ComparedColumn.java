@@ -1,0 +1,265 @@
+package dev.keymine.storage.expression;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.parquet.RawValues;
+import dev.keymine.storage.spi.DataType;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableSchema;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column with its stored and its declared type, which decide how conditions, orderings and joins
+ * compare its {@linkplain RawValues raw values}. Thread-safe.
+ */
+public final class ComparedColumn {
+  private static final int MAX_QUOTED_LENGTH = 60;
+
+  private final String name;
+  private final DataType type;
+  private final boolean hasUnknownOrder;
+  private final @Nullable DeclaredType declaredType;
+
+  /** The declared type, also if the values do not need it. */
+  private final @Nullable DeclaredType literalType;
+
+  /** A column whose {@code type} has the domain of {@code declaration} keeps that type. */
+  public ComparedColumn(String name, DataType type, @Nullable String declaration) {
+    this.name = name;
+    this.type = type;
+    DeclaredType declared = declaration == null ? null : ColumnTypes.parseType(name, declaration);
+    hasUnknownOrder = declared != null && declared.text().equals(TableSchema.UNKNOWN_ENUM);
+    boolean isRedundant =
+        declared != null && !isStoredAsText() && declared.domain() == ValueDomain.ofType(type);
+    declaredType = hasUnknownOrder || isRedundant ? null : declared;
+    literalType = hasUnknownOrder ? null : declared;
+  }
+
+  public static ComparedColumn ofIndex(TableSchema schema, int columnIndex) {
+    TableColumn column = schema.columns().get(columnIndex);
+    return new ComparedColumn(
+        column.name(), column.type(), schema.columnTypes().get(column.name()));
+  }
+
+  /** Like {@link #ofIndex}, but ignores an {@code enum}, whose order does not affect equality. */
+  public static ComparedColumn ofJoinColumn(TableSchema schema, int columnIndex) {
+    ComparedColumn column = ofIndex(schema, columnIndex);
+    return column.hasParser() && column.getDomain() == ValueDomain.TEXT
+        ? new ComparedColumn(column.name, column.type, null)
+        : column;
+  }
+
+  public DataType getType() {
+    return type;
+  }
+
+  public ValueDomain getDomain() {
+    return declaredType != null ? declaredType.domain() : ValueDomain.ofType(type);
+  }
+
+  public boolean isDeclared() {
+    return declaredType != null;
+  }
+
+  public boolean isStoredAsText() {
+    return ValueDomain.ofType(type) == ValueDomain.TEXT;
+  }
+
+  /** Returns whether the declared type converts each value to a number. */
+  boolean hasParser() {
+    return declaredType != null && declaredType.valueParser() != null;
+  }
+
+  /** Returns the domain in which a join compares both columns, or null if there is none. */
+  public @Nullable ValueDomain findCommonDomain(ComparedColumn other) {
+    if (getDomain() == other.getDomain()) {
+      return getDomain();
+    }
+    ComparedColumn text = getDomain() == ValueDomain.TEXT ? this : other;
+    ValueDomain domain = (text == this ? other : this).getDomain();
+    if (text.getDomain() != ValueDomain.TEXT) {
+      return null;
+    } else if (text.isDeclared()) {
+      return ValueDomain.TEXT;
+    }
+    boolean parsesText = domain != ValueDomain.DURATION && domain != ValueDomain.INTERVAL;
+    return parsesText || text.type.kind() == DataType.Kind.NULL ? domain : null;
+  }
+
+  /** Like {@link #findCommonDomain}, but throws {@code INVALID_ARGUMENT} instead of null. */
+  public ValueDomain getCommonDomain(ComparedColumn other, String otherTableName) {
+    ValueDomain domain = findCommonDomain(other);
+    if (domain != null) {
+      return domain;
+    }
+    String problem =
+        "Column '%s' (%s) cannot be compared with '%s' (%s) of %s"
+            .formatted(name, describeType(), other.name, other.describeType(), otherTableName);
+    if (getDomain().addZone() == other.getDomain().addZone()) {
+      throw (getDomain().hasZone() ? other : this).createZoneError(problem, getDomain(), true);
+    }
+    ComparedColumn text = other.getDomain() == ValueDomain.TEXT ? other : this;
+    throw text.createUndeclaredError(problem);
+  }
+
+  /** Returns the bytes of a value as text. */
+  public byte[] convertToText(byte[] value) {
+    return isStoredAsText()
+        ? value
+        : RawValues.formatValue(type, value).getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Returns a value in the declared type, or throws {@code INVALID_ARGUMENT}. */
+  public BigDecimal parseDeclaredValue(byte[] value) {
+    DeclaredType declared = Objects.requireNonNull(declaredType);
+    String text = new String(convertToText(value), StandardCharsets.UTF_8);
+    // The members of an enum may differ in their spaces.
+    BigDecimal number =
+        Objects.requireNonNull(declared.valueParser())
+            .parseValue(declared.domain() == ValueDomain.TEXT ? text : text.strip());
+    if (number == null) {
+      throw createError(
+          "Column '%s' has the value %s, which does not have its declared type %s%s"
+              .formatted(name, quoteValue(value), describeType(), describeZoneRule()));
+    }
+    return number;
+  }
+
+  /** Returns null unless {@code test} has a literal of this column's type, which is not text. */
+  @Nullable BigDecimal parseLiteral(Condition.LiteralTest test) {
+    DeclaredType declared = literalType;
+    if (declared == null) {
+      return getDomain() == ValueDomain.DURATION
+          ? DurationText.parseLiteral(test.literal())
+          : PlainValue.parseInDomain(getDomain(), test.literal());
+    }
+    // An unquoted 1.234 is SQL, whatever the column's separators are.
+    BigDecimal number =
+        test.form() == Condition.LiteralForm.NUMBER && declared.domain() == ValueDomain.NUMBER
+            ? null
+            : Objects.requireNonNull(declared.valueParser()).parseValue(test.literal());
+    return number != null ? number : declared.literalParser().parseValue(test.literal());
+  }
+
+  /**
+   * Throws {@code INVALID_ARGUMENT} if undeclared text, which is no plain value of {@code domain},
+   * may be one in another notation.
+   */
+  public void checkUnequal(byte[] value, ValueDomain domain) {
+    if (type.kind() == DataType.Kind.BINARY || PlainValue.hasDigit(decodeText(value))) {
+      throw createValueError(value, domain);
+    }
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} for ordered categories whose order is not declared. */
+  void checkOrderKnown() {
+    if (hasUnknownOrder) {
+      throw createError(
+          "Column '%s' has ordered categories, and its files do not store their order. %s"
+              .formatted(name, formatDeclaration("enum:FIRST,SECOND")));
+    }
+  }
+
+  /** Returns the error for undeclared text that is no plain value of {@code domain}. */
+  KeymineException createValueError(byte[] value, ValueDomain domain) {
+    PlainValue plain = PlainValue.parseText(decodeText(value));
+    String problem =
+        "Column '%s' has the value %s, which cannot be compared with %s"
+            .formatted(name, quoteValue(value), domain.getDescription());
+    return plain != null && plain.domain().addZone() == domain.addZone()
+        ? createZoneError(problem, domain, domain.hasZone())
+        : createUndeclaredError(problem);
+  }
+
+  KeymineException createLiteralError(String literal) {
+    PlainValue plain = PlainValue.parseTime(literal);
+    String problem =
+        "Column '%s' (%s) cannot be compared with %s"
+            .formatted(name, describeType(), quoteText(literal));
+    return plain != null
+            && plain.domain() != getDomain()
+            && plain.domain().addZone() == getDomain().addZone()
+        ? createZoneError(problem, getDomain(), !getDomain().hasZone())
+        : createError(
+            problem
+                + ": the literal does not have this type"
+                + (isDeclared() ? describeZoneRule() : ""));
+  }
+
+  /** {@code lacksZone} is whether this column is the side without a zone. */
+  private KeymineException createZoneError(String problem, ValueDomain domain, boolean lacksZone) {
+    String cause = problem + ": only one side has a time zone. ";
+    if (domain.addZone() == ValueDomain.TIME_UTC) {
+      return createError(cause + "Write both with an offset, or both without one");
+    }
+    return createError(
+        cause
+            + (lacksZone
+                ? "ZONE, such as UTC or Europe/Berlin, is that of the values without one. "
+                : "Write a literal with its offset, such as '2027-01-31T00:00Z', or give the ZONE of all times without one. ")
+            + formatDeclaration("timestamptz(ZONE)"));
+  }
+
+  KeymineException createUndeclaredError(String problem) {
+    return createError(
+        problem
+            + ". TYPE is a notation such as date:dd.MM.yyyy, decimal:1.234,5, duration or enum:low,high, or text for the order of bytes. "
+            + formatDeclaration("TYPE"));
+  }
+
+  /** The Python client and the web page rewrite this last sentence of a message. */
+  private String formatDeclaration(String typeText) {
+    String argument = name + "=" + typeText;
+    return "Declare the type with --column-type %s, or with \"column_types\": {\"%s\": \"%s\"}"
+        .formatted(
+            argument.matches("[\\w.,:=-]+") ? argument : "'" + argument.replace("'", "'\\''") + "'",
+            name.replace("\\", "\\\\").replace("\"", "\\\""),
+            typeText);
+  }
+
+  private String describeType() {
+    return declaredType != null ? abbreviateText(declaredType.text()) : type.toString();
+  }
+
+  private String describeZoneRule() {
+    return getDomain() == ValueDomain.TIMESTAMP_UTC
+        ? "; a time needs an offset if the type has no zone, or if a change of the clocks skips or repeats it"
+        : "";
+  }
+
+  String getName() {
+    return name;
+  }
+
+  String quoteValue(byte[] value) {
+    return quoteText(RawValues.formatValue(type, value));
+  }
+
+  static String quoteText(String text) {
+    return "'" + abbreviateText(text) + "'";
+  }
+
+  /** The result is one line, without terminal control sequences. */
+  private static String abbreviateText(String text) {
+    return text.codePoints()
+            .limit(MAX_QUOTED_LENGTH)
+            .mapToObj(point ->
+                Character.isISOControl(point)
+                    ? "\\x%02X".formatted(point)
+                    : Character.toString(point))
+            .collect(Collectors.joining())
+        + (text.codePointCount(0, text.length()) > MAX_QUOTED_LENGTH ? "..." : "");
+  }
+
+  static String decodeText(byte[] value) {
+    return new String(value, StandardCharsets.UTF_8).strip();
+  }
+
+  private static KeymineException createError(String message) {
+    return new KeymineException(ErrorCode.INVALID_ARGUMENT, message);
+  }
+}
