@@ -21,6 +21,7 @@
     <module>keymine-server</module>
     <module>keymine-cli</module>
     <module>keymine-testing</module>
+    <module>keymine-benchmark</module>
   </modules>
 
   <properties>
@@ -191,7 +192,7 @@
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
                     <!-- Records carry primitive arrays between nodes without a copy, and are not map keys. -->
-                    <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.keymine -Xep:ArrayRecordComponent:OFF -XepExcludedPaths:.*/target/picocli/.*</arg>
+                    <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.keymine -Xep:ArrayRecordComponent:OFF -XepExcludedPaths:.*/target/(picocli|generated-sources)/.*</arg>
                   </compilerArgs>
                   <annotationProcessorPaths>
                     <path>

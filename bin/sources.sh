@@ -5,7 +5,7 @@
 hash_sources() (
   cd "$1" || exit
   find pom.xml keymine-*/pom.xml keymine-*/src/main bin/{build,find-jdk.sh,print-version,sources.sh} packaging \
-    -path keymine-testing/src/main -prune -o -type f -exec "$2" {} + | LC_ALL=C sort | "$2"
+    \( -path keymine-testing/src/main -o -path keymine-benchmark/src/main \) -prune -o -type f -exec "$2" {} + | LC_ALL=C sort | "$2"
 )
 
 # Prints nothing in a copy that has no repository and is not from `git archive`.
