@@ -32,7 +32,6 @@ public record CandidateTask(
     int[] pairLimits,
     int reportLimit,
     Report report) {
-
   /** What is reported of the violating pairs. */
   public sealed interface Report {}
 

@@ -24,9 +24,8 @@ final class RecordFields {
    * setWord} of a column set, with the highest bit of each piece and its other bits.
    */
   private record Slice(int word, int setWord, long columns, long highBits, long lowBits) {
-    /** Adding {@code lowBits} to the low bits of a piece carries unless those are zero. */
     long findNonZero(long value) {
-      return Long.expand(Long.compress(((value & lowBits) + lowBits) | value, highBits), columns);
+      return RecordLayout.findNonZero(value, lowBits, highBits, columns);
     }
   }
 

@@ -113,7 +113,6 @@ final class TreeSearch {
     for (int candidate : branches.ownCandidates()) {
       long[] rhs = round.tree.getOpenRhs(candidate).words();
       if (round.fields.hasDifference(pairs.records, rows, start, end, rhs)) {
-
         pairs.listViolations(node, candidate, rows, start, end);
       }
     }

@@ -118,6 +118,14 @@ public record RecordLayout(int[] columnIndexes, int[] offsets) {
     return records[index] >>> offset | records[index + 1] << 1 << ~offset;
   }
 
+  /**
+   * Returns those of {@code columns} whose fields are not zero in {@code word}. Adding a field's
+   * {@code lowBits} carries into its member of {@code highBits} unless they are zero.
+   */
+  public static long findNonZero(long word, long lowBits, long highBits, long columns) {
+    return Long.expand(Long.compress(((word & lowBits) + lowBits) | word, highBits), columns);
+  }
+
   /** Unlike {@code Arrays.fill}, a copy is fast before C2 has compiled it. */
   private static void clearWords(long[] target, int start, int count) {
     for (int offset = 0; offset < count; offset += ZERO_WORDS.length) {

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param codeBits by column, the number of low bits of a code that count
  */
 public record ShuffleKey(int[] columnIndexes, int[] codeBits, int bits, long seed) {
-
   /** Returns whether equal keys imply equal values. */
   public boolean isExact() {
     int total = 0;

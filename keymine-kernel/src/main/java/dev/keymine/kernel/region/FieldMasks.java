@@ -4,8 +4,7 @@ import dev.keymine.kernel.record.RecordLayout;
 
 /**
  * Where a record has the columns of one word of a column set. A field that spans two record words
- * has a <em>piece</em> in each. Adding a piece's low bits to themselves carries into its high bit
- * unless they are zero, which tests all pieces of a record word at once.
+ * has a <em>piece</em> in each.
  */
 final class FieldMasks {
   /** The record words of a block, which fills a vector of 512 bits. */
@@ -55,11 +54,7 @@ final class FieldMasks {
    * Returns the columns that are not zero in {@code word}, which has {@code index} in the range.
    */
   long findNonZero(long word, int index) {
-    return findNonZero(word, lowBits[index], highBits[index], columns[index]);
-  }
-
-  static long findNonZero(long word, long lowBits, long highBits, long columns) {
-    return Long.expand(Long.compress(((word & lowBits) + lowBits) | word, highBits), columns);
+    return RecordLayout.findNonZero(word, lowBits[index], highBits[index], columns[index]);
   }
 
   private void addPiece(int column, int pieceIndex, int start, int end) {

@@ -26,10 +26,6 @@ final class GroupSearch {
   private final RoundState round;
   private final PairFilter filter;
   private final GroupSplitter splitter;
-
-  /** Null unless the records flag new rows. */
-  private final @Nullable NewRowSplitter newRowSplitter;
-
   private final GroupScan scan;
   private final ScreenPlanner screenPlanner;
   private final long[] screenedPairs;
@@ -42,15 +38,14 @@ final class GroupSearch {
     RoundLimits limits = round.budget.limits();
     checker = new PairChecker(round);
     filter = new PairFilter(round, checker, Math.max(BLOCK_SIZE, limits.chunkRowCount()));
-    splitter = new GroupSplitter(round.comparator, filter, limits);
-    newRowSplitter =
-        round.task.lostSets() == null ? null : new NewRowSplitter(round.comparator, filter, limits);
+    boolean hasNewRows = round.task.lostSets() != null;
+    splitter = new GroupSplitter(round.comparator, filter, limits, hasNewRows);
     scan =
         new GroupScan(
             round.comparator,
-            newRowSplitter == null
-                ? Math.min(MAX_SCREENED_SIZE, limits.chunkRowCount())
-                : SCREENED_CHUNK_COUNT * limits.chunkRowCount());
+            hasNewRows
+                ? SCREENED_CHUNK_COUNT * limits.chunkRowCount()
+                : Math.min(MAX_SCREENED_SIZE, limits.chunkRowCount()));
     screenPlanner =
         new ScreenPlanner(round.kernels, round.sets, round.comparator, round.task.closures());
     screenedPairs = new long[Signatures.BLOCK_SIZE * scan.signatures.capacity];
@@ -58,11 +53,7 @@ final class GroupSearch {
 
   /** Returns the rows that were split and the pairs that were compared. */
   long getWorkCount() {
-    return splitter.splitCount
-        + (newRowSplitter == null ? 0 : newRowSplitter.splitCount)
-        + filter.pairCount
-        + scan.rowCount
-        + screenWorkCount;
+    return splitter.splitCount + filter.pairCount + scan.rowCount + screenWorkCount;
   }
 
   void startStack(GroupStack groups) {
@@ -113,12 +104,7 @@ final class GroupSearch {
     if (child == null && (!round.isGrowing(node.tree) || node.plan.region().isLimited())) {
       child = checker.addNode(node, group.branchIndex(), createSubregion(group), node.plan.order());
     }
-    PlanNode target = child == null ? node : child;
-    if (needsOldPairs
-        || newRowSplitter == null
-        || !newRowSplitter.trySplitGroup(records, stack, group, target)) {
-      splitter.splitGroup(records, stack, group, target);
-    }
+    splitter.splitGroup(records, stack, group, child == null ? node : child, needsOldPairs);
   }
 
   private PairRegion createSubregion(Group group) {

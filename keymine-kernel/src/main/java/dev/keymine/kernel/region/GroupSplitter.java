@@ -2,6 +2,7 @@ package dev.keymine.kernel.region;
 
 import dev.keymine.common.Hashes;
 import dev.keymine.kernel.record.CodeSource;
+import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.region.GroupStack.Group;
 import java.util.Arrays;
 
@@ -35,12 +36,16 @@ final class GroupSplitter {
   /** By slot, the last position with it, plus the {@link #stamp} of that split. */
   private final char[] lastPositions;
 
+  /** By slot, whether a new row of the group has it. Empty unless the records flag new rows. */
+  private final byte[] newSlots;
+
   private int stamp;
 
   /** The rows that were split. */
   long splitCount;
 
-  GroupSplitter(RowComparator comparator, PairFilter filter, RoundLimits limits) {
+  GroupSplitter(
+      RowComparator comparator, PairFilter filter, RoundLimits limits, boolean hasNewRows) {
     this.comparator = comparator;
     this.filter = filter;
     maxPairedSize = limits.maxPairedGroupSize();
@@ -50,17 +55,47 @@ final class GroupSplitter {
     pairs = new int[codes.length];
     overflows = new int[codes.length];
     lastPositions = new char[1 << countSlotBits(codes.length)];
+    newSlots = new byte[hasNewRows ? lastPositions.length : 0];
+  }
+
+  /**
+   * Moves the flagged records of a partition to its start, and returns the offset of the first
+   * other one.
+   */
+  static int moveNewRecordsFirst(long[] records, RecordLayout layout) {
+    int wordCount = layout.getWordCount();
+    int flagField = layout.findField(RecordLayout.NEW_ROW_COLUMN);
+    int end = 0;
+    // A repeated request may search the same records. It waits here, and then moves none.
+    synchronized (records) {
+      for (int row = 0; row < records.length - 1; row += wordCount) {
+        if (layout.readField(records, row, flagField) != 0) {
+          for (int w = 0; w < wordCount && row > end; w++) {
+            long word = records[row + w];
+            records[row + w] = records[end + w];
+            records[end + w] = word;
+          }
+          end += wordCount;
+        }
+      }
+    }
+    return end;
   }
 
   /**
    * Splits {@code group} by its first branch, and pushes the pieces that remain. The pairs are for
-   * {@code target}.
+   * {@code target}. Unless {@code needsOldPairs}, pairs of two old rows may be left out.
    */
-  void splitGroup(long[] records, GroupStack stack, Group group, PlanNode target) {
-    splitCount += group.getSize();
-
+  void splitGroup(
+      long[] records, GroupStack stack, Group whole, PlanNode target, boolean needsOldPairs) {
+    splitCount += whole.getSize();
+    int newCount = needsOldPairs ? -1 : stack.copyNewRows(whole, groupRows);
+    if (newCount == 0) {
+      return;
+    }
+    boolean onlyNew = newCount > 0 && newCount < codes.length;
+    Group group = onlyNew ? selectNewValues(records, stack, whole, newCount) : whole;
     if (group.getSize() > codes.length) {
-
       cutGroup(records, stack, group);
       return;
     }
@@ -73,23 +108,80 @@ final class GroupSplitter {
       stamp = 0;
     }
     int slotBits = countSlotBits(size);
-    // A narrow code is its own slot.
-    long multiplier =
-        comparator.getCodeBits(column) <= slotBits ? 1L << -slotBits : Hashes.MULTIPLIER;
+    long multiplier = chooseMultiplier(column, slotBits);
     int counts = linkRows(size, multiplier, slotBits);
     int pairCount = (char) counts;
     if (counts != pairCount) {
       for (int i = 0, end = group.end(); i < counts >>> Character.SIZE; i++) {
         long code = codes[overflows[i] - 1];
         int last = lastPositions[(int) ((code * multiplier) >>> -slotBits)] - stamp;
-        end = pushSlot(stack, group, end, last, code);
+        if (!onlyNew || hasManyNewRows(last, group.newEnd())) {
+          end = pushSlot(stack, group, end, last, code);
+        }
       }
       pairCount = removeUnlinked(pairCount);
     }
     stamp += size;
+    pairCount = onlyNew ? removeOldPairs(pairCount, group.newEnd()) : pairCount;
     while (pairCount > 0) {
       pairCount = listPairs(pairCount, filter.addPairs(target, pairCount));
     }
+  }
+
+  /**
+   * Copies the old rows that share a slot with one of the {@code newCount} rows in {@link
+   * #groupRows} behind {@code group}, followed by those new rows.
+   */
+  private Group selectNewValues(long[] records, GroupStack stack, Group group, int newCount) {
+    int column = group.getBranch().column();
+    int slotBits = countSlotBits(newCount);
+    long multiplier = chooseMultiplier(column, slotBits);
+    comparator.readCodes(records, groupRows, 1, newCount, column, codes);
+    for (int i = 0; i < newCount; i++) {
+      links[i + 1] = (int) ((codes[i] * multiplier) >>> -slotBits);
+      newSlots[links[i + 1]] = 1;
+    }
+    int[] rows = stack.reserveCopy(group);
+    int end = group.end();
+    int lastNewRow = group.newEnd() - 1;
+    for (int start = group.start(); start < group.end(); start += codes.length) {
+      int count = Math.min(codes.length, group.end() - start);
+      comparator.readCodes(records, rows, start, count, column, codes);
+      for (int i = 0; i < count; i++) {
+        int row = rows[start + i];
+        rows[end] = row;
+        end += newSlots[(int) ((codes[i] * multiplier) >>> -slotBits)] & (lastNewRow - row) >>> 31;
+      }
+    }
+    for (int i = 1; i <= newCount; i++) {
+      newSlots[links[i]] = 0;
+      rows[end++] = groupRows[i];
+    }
+    return group.createPiece(group.end(), end, group.shift());
+  }
+
+  /** A slot with few new rows is paired whatever its size, since only their pairs are listed. */
+  private boolean hasManyNewRows(int last, int newEnd) {
+    int position = last;
+    for (int i = Math.ceilDiv(maxPairedSize, 2); i > 0; i--) {
+      position = (char) links[position];
+    }
+    return position != 0 && groupRows[position] < newEnd;
+  }
+
+  /** New rows come last, so a pair whose later row is old has no new one. */
+  private int removeOldPairs(int pairCount, int newEnd) {
+    int start = pairCount;
+    while (start > 0 && groupRows[pairs[start - 1] >>> Character.SIZE] < newEnd) {
+      start--;
+    }
+    System.arraycopy(pairs, start, pairs, 0, pairCount - start);
+    return pairCount - start;
+  }
+
+  /** A narrow code is its own slot. */
+  private long chooseMultiplier(int column, int slotBits) {
+    return comparator.getCodeBits(column) <= slotBits ? 1L << -slotBits : Hashes.MULTIPLIER;
   }
 
   /** Distinct NULLs share a code, but do not agree. Returns the number of the other rows. */

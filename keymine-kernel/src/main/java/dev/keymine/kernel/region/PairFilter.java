@@ -72,7 +72,6 @@ final class PairFilter {
     round.comparator.comparePairs(round.partitions[partition], pairs);
     long[] table = tree.getTable();
     while (pairs.size > 0) {
-
       pairs.size = wordCount == 1 ? followLinks(table) : followWideLinks(table);
       VarHandle.acquireFence();
     }

@@ -106,7 +106,7 @@ public final class RegionRound {
                 newEnds[i] =
                     skipped[i]
                         ? 0
-                        : NewRowSplitter.moveNewRecordsFirst(partitions[i], task.layout()));
+                        : GroupSplitter.moveNewRecordsFirst(partitions[i], task.layout()));
       }
       round.tasks.submit(() -> round.queuePartitions(skipped, newEnds));
       round.tasks.await();
@@ -179,7 +179,6 @@ public final class RegionRound {
 
   /** Once the witness budget is spent, {@code stack} is dropped, and its partition stays open. */
   private void runTimeSlice(GroupSearch search, @Nullable GroupStack stack) {
-
     for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < TIME_SLICE_NANOS; ) {
       PlanNode node = state.dueNodes.poll();
       if (node != null) {

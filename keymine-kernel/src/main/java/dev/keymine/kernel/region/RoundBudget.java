@@ -30,7 +30,7 @@ record RoundBudget(
   /** The arrays of the splitter and of the filter. */
   private static final int BYTES_PER_CHUNK_ROW = 128;
 
-  /** The same with a second splitter and larger screens, for records that flag new rows. */
+  /** The same with larger screens, for records that flag new rows. */
   private static final int BYTES_PER_FLAGGED_CHUNK_ROW = 320;
 
   private static final int FIXED_THREAD_BYTES = 128 << 10;

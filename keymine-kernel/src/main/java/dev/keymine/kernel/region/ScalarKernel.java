@@ -1,5 +1,6 @@
 package dev.keymine.kernel.region;
 
+import dev.keymine.kernel.record.RecordLayout;
 import java.util.Arrays;
 
 /** The loops without vector instructions. */
@@ -19,7 +20,7 @@ public class ScalarKernel implements SearchKernel {
       long columns = masks.columns[word - masks.startWord];
       for (int i = start; i < end; i++) {
         long difference = records[(int) (rows[i] >>> 32) + word] ^ records[(int) rows[i] + word];
-        sets[i] &= ~FieldMasks.findNonZero(difference, lowBits, highBits, columns);
+        sets[i] &= ~RecordLayout.findNonZero(difference, lowBits, highBits, columns);
       }
     }
   }

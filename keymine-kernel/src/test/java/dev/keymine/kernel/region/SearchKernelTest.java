@@ -148,7 +148,7 @@ class SearchKernelTest {
     assertThat(result.agreeSets().countSets()).isBetween(1L, 3L * witnessBudget);
   }
 
-  /** The index of new rows omits a distinct NULL, whose slot a hashed code may have. */
+  /** A distinct NULL has no pair, but a hashed code may have its slot. */
   @Test
   void finishesIfANewValueSharesTheSlotOfANewDistinctNull() {
     RandomStream stream =
