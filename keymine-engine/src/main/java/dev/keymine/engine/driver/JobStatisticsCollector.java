@@ -121,10 +121,6 @@ public final class JobStatisticsCollector {
     return receivedBytesByWorker.getOrDefault(workerId, 0L);
   }
 
-  synchronized long getShuffledBytes() {
-    return shuffledBytes;
-  }
-
   public synchronized List<String> getUnreachableShards() {
     return unreachableShards;
   }

@@ -85,7 +85,6 @@ final class SearchHistory {
   }
 
   private BaselineComparison inheritBaseline(RowSample sample) {
-
     BaselineComparison inherited =
         BaselineComparison.create(session, specification, selectedColumns, sample, baselines);
     long newRowCount = inherited.newRows().countRows();

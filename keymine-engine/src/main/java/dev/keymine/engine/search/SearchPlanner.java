@@ -24,7 +24,6 @@ record SearchPlanner(
     double largeTableWork,
     double shortJobWork,
     double boundedPassDelayWork) {
-
   /** On one worker, the bounded pass of a smaller table can cost as much as its main pass. */
   private static final int LARGE_TABLE_FACTOR = 3;
 

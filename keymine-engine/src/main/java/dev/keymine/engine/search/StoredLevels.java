@@ -39,7 +39,6 @@ record StoredLevels(
 
   /** Enumerates the items from the cover, which must be complete up to {@code level}. */
   static StoredLevels enumerateItems(ClusterSession session, SearchState state, int level) {
-
     EncodedItems items =
         ResultBuilder.buildItems(
             session,

@@ -1,10 +1,7 @@
 package dev.keymine.engine.rule.driver;
 
-import dev.keymine.common.Futures;
 import dev.keymine.common.Hashes;
-import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.EncodingReplacedException;
 import dev.keymine.engine.rule.protocol.Candidate;
 import dev.keymine.engine.rule.protocol.CountViolations;
 import dev.keymine.engine.rule.protocol.CountViolations.Tally;
@@ -12,6 +9,7 @@ import dev.keymine.engine.scope.RowScope;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintCheck;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintShuffler;
 import dev.keymine.engine.search.fingerprint.driver.KeyEstimate;
+import dev.keymine.engine.search.state.ShuffleSlots;
 import dev.keymine.engine.shuffle.driver.Frequencies;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
@@ -21,8 +19,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -55,20 +51,7 @@ final class RuleCounter {
 
   /** Maps {@code inputs} on several shufflers at once, since small shuffles mostly wait. */
   <T, R> List<R> mapOnSlots(List<T> inputs, BiFunction<Shuffler, T, R> function) {
-    Queue<Shuffler> idleSlots = new ConcurrentLinkedQueue<>(slots);
-    try {
-      return Futures.mapConcurrently(
-          inputs,
-          slots.size(),
-          input -> {
-            Shuffler slot = idleSlots.remove();
-            R result = function.apply(slot, input);
-            idleSlots.add(slot);
-            return result;
-          });
-    } catch (KeymineException e) {
-      throw e.getCause() instanceof EncodingReplacedException replaced ? replaced : e;
-    }
+    return ShuffleSlots.mapOnSlots(slots, inputs, function);
   }
 
   /** Returns the tallies by candidate and RHS, each with up to {@code groupLimit} groups. */

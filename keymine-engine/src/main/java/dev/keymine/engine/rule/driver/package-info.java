@@ -1,6 +1,2 @@
-/**
- * Jobs that check a given key or dependency on all rows, and report its violations.
- *
- * <p>Runs on the driver.
- */
+/** The driver's jobs that check given keys and dependencies, and report their violations. */
 package dev.keymine.engine.rule.driver;

@@ -1,6 +1,2 @@
-/**
- * Counts the groups and rows that violate one key or dependency.
- *
- * <p>Runs on the reducers.
- */
+/** Counts the groups and rows that violate one key or dependency, on the reducers. */
 package dev.keymine.engine.rule.worker;

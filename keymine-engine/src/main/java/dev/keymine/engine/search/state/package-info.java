@@ -1,4 +1,2 @@
-/**
- * What the driver knows: the column classes, the cover, the proven items and the sample's evidence.
- */
+/** The driver's state: column classes, cover, proven items and the sample's evidence. */
 package dev.keymine.engine.search.state;

@@ -80,7 +80,6 @@ final class NearDuplicateProber {
     selectivity = new ProbeSelectivity(state, validator.getEvidence(), session.rowCount);
     determinants.addAll(Collections.nCopies(space.getBitCount(), space.getEmptySet()));
     for (int bit : columns.toArray()) {
-
       for (int determined : space.closures().get(bit).toArray()) {
         determinants.set(determined, determinants.get(determined).with(bit));
       }
@@ -208,7 +207,6 @@ final class NearDuplicateProber {
   private double[] estimateRisks(List<ColumnSet> probedLhsList, List<Item> candidates) {
     double[] rates = new double[space.getBitCount()];
     for (int bit : columns.toArray()) {
-
       double differenceCount =
           PRIOR_PAIR_COUNT
               * (selectivity.isIdentifier(bit)

@@ -113,7 +113,6 @@ final class WitnessCollector {
                   .trySearchTask(createTask(item), choosePlanningWorkLimit(sampled));
             });
     for (int stream = 0; stream < batch.size(); stream++) {
-
       truncated[stream] |= wave.awaitReceipts().get(stream).truncated() || !finished.get(stream);
     }
   }

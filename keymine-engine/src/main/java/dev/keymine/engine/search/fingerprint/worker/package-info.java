@@ -1,6 +1,2 @@
-/**
- * Finds the fingerprints of a narrow shuffle whose records conflict.
- *
- * <p>Runs on the reducers.
- */
+/** Finds the fingerprints of a narrow shuffle whose records conflict, on the reducers. */
 package dev.keymine.engine.search.fingerprint.worker;

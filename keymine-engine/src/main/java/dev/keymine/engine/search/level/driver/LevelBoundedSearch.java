@@ -13,8 +13,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -189,7 +187,6 @@ public final class LevelBoundedSearch {
               route, spreads ? search.estimateBytes(route) : Double.POSITIVE_INFINITY)) {
             undecided.addAll(route.candidates());
           } else {
-
             steps.add(slot -> slot.decideRoute(route, relaxes, spreads));
           }
         }
@@ -208,18 +205,10 @@ public final class LevelBoundedSearch {
   }
 
   private <T, R> List<R> runOnSlots(List<T> inputs, BiFunction<RouteSearch, T, R> step) {
-    Queue<Shuffler> idleSlots = new ConcurrentLinkedQueue<>(shuffler.createExtraSlots());
-    return ShuffleSlots.mapConcurrently(
+    return ShuffleSlots.mapOnSlots(
+        shuffler.createExtraSlots(),
         inputs,
-        idleSlots.size(),
-        input -> {
-          Shuffler slot = idleSlots.remove();
-          try {
-            return step.apply(createSearch(slot), input);
-          } finally {
-            idleSlots.add(slot);
-          }
-        });
+        (slot, input) -> step.apply(createSearch(slot), input));
   }
 
   private RouteSearch createSearch(Shuffler slot) {

@@ -1,6 +1,2 @@
-/**
- * Searches the low levels of the lattice from an explicit list of their candidates.
- *
- * <p>Runs on the driver.
- */
+/** The driver's search of the low levels, from an explicit list of their candidates. */
 package dev.keymine.engine.search.level.driver;

@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 
 /** Answers the requests of {@link MinorityRowProtocol} on a shard holder. It keeps no state. */
 public final class MinorityRowOperators {
-
   private final WorkerContext context;
   private final ShuffleOperators shuffles;
 

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Searches a task on whole rows that are shuffled by its route, except for heavy values. */
 final class RegionTaskShuffler {
-
   /**
    * The fewest hash buckets of a shuffle, so that the values of a small domain rarely share a
    * bucket.
@@ -80,7 +79,6 @@ final class RegionTaskShuffler {
   /** {@code refinementCount} is the number of the task's filters that are on its own route. */
   private @Nullable RegionSplit searchTask(
       RegionTask task, boolean balanced, Shuffler slot, int refinementCount) {
-
     PairScope scope =
         state.pairScope != null && state.pairScope.coversRegions() ? state.pairScope : null;
     if (scope != null && !scope.hasNewRows() && !needsOldPairs(task, scope)) {

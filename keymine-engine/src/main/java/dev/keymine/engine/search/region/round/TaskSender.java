@@ -171,7 +171,6 @@ public final class TaskSender {
     List<PackedSets> agreeSets = new ArrayList<>();
     long workCount = 0;
     for (RoundResult reply : replies) {
-
       agreeSets.add(reply.agreeSets());
       workCount += reply.workCount();
     }

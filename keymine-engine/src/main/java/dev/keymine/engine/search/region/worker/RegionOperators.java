@@ -16,9 +16,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** The reducer's side of validation. */
+/** Answers {@link ValidateRows}, and the requests that deliver its task or stop it. */
 public final class RegionOperators {
-
   private final WorkerContext context;
   private final TaskStore tasks;
   private final BaselineStore baselines;
@@ -33,7 +32,6 @@ public final class RegionOperators {
   }
 
   public void registerHandlers(RequestRouter router) {
-
     router.register(StoreTask.class, tasks::storeTask);
     router.register(ValidateRows.class, this::validateRows);
     router.register(StopRounds.class, this::stopRounds);

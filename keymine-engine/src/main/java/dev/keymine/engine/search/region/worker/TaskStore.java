@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Forwards {@link StoreTask} requests, and keeps the newest task of each job, slot and stream. */
 final class TaskStore {
-
   private final WorkerContext context;
 
   private static final class StoredTask implements JobRegistry.Resource {

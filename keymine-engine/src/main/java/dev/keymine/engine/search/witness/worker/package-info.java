@@ -1,6 +1,2 @@
-/**
- * Finds maximal witnesses among a worker's own rows, without a shuffle.
- *
- * <p>Runs on the shard holders.
- */
+/** Finds maximal witnesses among a shard holder's own rows, without a shuffle. */
 package dev.keymine.engine.search.witness.worker;
