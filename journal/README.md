@@ -63,6 +63,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [versions](versions.md) | What identifies a build, and what is reused within it |
 | | [snapshot-identity](snapshot-identity.md) | Answering for the right, whole snapshot |
 | | [explicit-series](explicit-series.md) | The baseline of `row_count_change`, and its migration |
+| | [file-sets](file-sets.md) | Which files form a table |
 | | [memory-fairness](memory-fairness.md) | Sharing a worker's memory between users |
 | | [small-jobs](small-jobs.md) | Small jobs on a shared cluster |
 | | [many-workers](many-workers.md) | A thousand workers |

@@ -1,5 +1,7 @@
 # K12: a stale Iceberg version hint was trusted
 
+Release 0.5.0 replaced these rules and their tests; see [file-sets](file-sets.md).
+
 A documented limit, from the review of the manual. A Hadoop table is registered in a catalog and gets a `write.metadata.path`. Its directory keeps the hint, and was read at the old version.
 **Fixed if that path is directly in the table's directory; otherwise open.**
 

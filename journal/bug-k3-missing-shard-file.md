@@ -1,5 +1,7 @@
 # K3: a missing shard file went unnoticed
 
+Release 0.5.0 replaced these rules and their tests; see [file-sets](file-sets.md).
+
 A documented limit, which an independent tester of the inputs showed under default settings: `part-00002-of-00006.csv` was missing, and the job reported a false key on
 the other five files. **Fixed where the names state the count; otherwise no fix is possible.**
 

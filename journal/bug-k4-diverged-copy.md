@@ -1,5 +1,7 @@
 # K4: a diverged copy counted as a shard
 
+Release 0.5.0 replaced these rules and their tests; see [file-sets](file-sets.md).
+
 A documented limit, which an independent tester of the inputs showed under default settings: `sed -i.bak` corrected a shard, the backup counted as another, and the key was lost.
 **Fixed where the name shows the copy; otherwise no fix is possible.**
 

@@ -1,5 +1,7 @@
 # W65: a link to a partition removed it from what `--where` selects
 
+Release 0.5.0 replaced these rules and their tests; see [file-sets](file-sets.md).
+
 **Found by** an independent tester of the inputs.
 
 **How it showed.** With `region=default -> region=eu`, `--where "region IN ('eu', 'us')"` read 2 of 4 rows and gave a false key.

@@ -1,5 +1,7 @@
 # W66: a linked partition escaped the checks of its table
 
+Release 0.5.0 replaced these rules and their tests; see [file-sets](file-sets.md).
+
 **Found by** an independent tester of the inputs.
 
 **How it showed.** A partition was moved to another disk and linked back. In a streaming sink, a failed batch was read (8 rows for 6) and a lost partition went unnoticed (4 for 6). A partition of a Delta table was read with its deleted rows (5 for 2).

@@ -1,5 +1,7 @@
 # W85: two partitions that link to one file lost one partition
 
+Release 0.5.0 replaced these rules and their tests; see [file-sets](file-sets.md).
+
 **Found by** an independent tester of the connectors.
 
 **How it showed.** `day=1/a.csv` and `day=2/a.csv` linked to one blob, as in a content-addressed store when a day is unchanged. Day 2 vanished, and `id` was a false key.

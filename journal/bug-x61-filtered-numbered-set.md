@@ -1,5 +1,7 @@
 # X61: a complete numbered set was refused under `--where`
 
+Release 0.5.0 replaced these rules and their tests; see [file-sets](file-sets.md).
+
 **Found by** an independent tester of the inputs.
 
 **How it showed.** With `day=0/part-0-of-2.csv` and `day=1/part-1-of-2.csv`, `--where day=1` reported the first file as missing.

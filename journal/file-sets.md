@@ -1,0 +1,70 @@
+# Which files form a table
+
+## The problem
+
+Release 0.4.0 took whatever a pattern matched, and guessed from names whether that was the table. A lost file gave false keys
+([K3](bug-k3-missing-shard-file.md)), a stale copy hid true ones ([K4](bug-k4-diverged-copy.md)), and the guesses for links had grown to
+298 lines with a list of words (`latest`, `current`, ...) that still counted `build=prod` twice ([W85](bug-w85-partitions-share-link-target.md)).
+Other systems' markers were omitted as metadata, so the replaced files of Databricks and the superseded directories of Hive were read.
+`profile` recommended `--expect-shards` and then rejected it.
+
+Of the 28 layouts that `FileSetTest.refusesAnIncompleteOrDoubledTable` first had, 0.4.0 read all 28 with exit status 0.
+
+## The decision
+
+A snapshot needs a statement of its files, and the same evidence is refused everywhere.
+
+| Class | Runs on | Job |
+|---|---|---|
+| `LocalListing`, `ObjectListing` | The worker that lists | Expand the patterns |
+| `DirectoryInspector` | The same | Omit what is certainly no data, and report each other marker as a `Finding` |
+| `FileSetRules`, with `NumberedFiles` and `PartitionSpellings` | The leader, or the local command | Decide, from the findings of all workers and the user's options |
+
+Workers report and do not decide, because `_SUCCESS` may lie on one worker and the gap on another, and because each message and its
+override then exist once.
+
+## Options, and why they were rejected
+
+These were compared by the layouts that they would get wrong, not by a measurement.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What does `any` lift? | Only the statement, and the refusal of a worker or directory without a match. The declared size must still be registered | Lifting all checks: a nightly job with a varying count would also lose `_temporary`. Keeping the match on every worker: a table on two of 200 workers would have no opt-out |
+| Do named paths lift the markers? | Only with a count | Paths alone: a shell expands `out/*.parquet` before the program sees it. For the same reason, paths that are all the files of their directories are checked for gaps |
+| A gap in `part-N` | Refused without `_SUCCESS`, a Databricks commit or a streaming log. Spark's `.c000` names are exempt | No exemption: each partition has only the tasks that had its rows, and a dynamic overwrite writes no `_SUCCESS`. Requiring index 0: some writers count from 1 |
+| A backup copy | Any words added to another file's name | The list `copy`, `bak`, `old`: it missed `a - Kopie.csv` and `a (1).csv`. The cost is that `orders_eu.csv` beside `orders.csv` needs an option. Hive's `_copy_1` ends in a number, and passes |
+| One inode in two partitions | Refused, hard links too. A path with a subset of the values is an alias | Lifting it by `--equal-files distinct` alone: jobs that pass that option for equal names would silently count `day=latest` twice. So it needs a count too |
+| `N-of-M` over partitions ([X61](bug-x61-filtered-numbered-set.md)) | Each partition has its own sets | One set over all partitions: it has the same names as two sets that have each lost a file. A needless refusal is the smaller harm |
+| Databricks | Omit removed files and failed tasks, and refuse a job without a commit | Refusing removed files: every overwrite leaves them until a vacuum. Omitting uncommitted ones: a copy that lost its commit marker looks the same |
+| Hive transactional tables | Refused | Selecting the newest base and later deltas: only the metastore knows which writes were aborted |
+| `month=01` and `month=1` | Refused, unless the partition columns are named | Merging them: they may be two codes. A column with any untyped value is text, as in Spark |
+| A Hadoop Iceberg table ([K12](bug-k12-stale-version-hint.md)) | Named by its `version-hint.text` | Its directory, which is unchanged by a catalog's commit elsewhere. Only a metadata file: a nightly job would have to parse the hint itself |
+
+## What no evidence decides
+
+Each row is one set of bytes with two histories. A count settles the first four, which is why a snapshot needs one.
+
+| Files | One history | The other |
+|---|---|---|
+| `east.csv` | `west.csv` was lost | The table has one file |
+| `east.csv`, `corrected.csv` with a common key | A corrected copy | A load that wrote a key twice |
+| `part-1`, `part-2` | `part-0` or `part-3` was lost | The writer counts from 1 |
+| `archive/day=1/a.csv` and `b.csv` ([W66](bug-w66-linked-partition-unchecked.md)) | Moved out of a streaming sink, whose log lacks `b.csv` | Plain files |
+| `zone=NULL/a.csv`, without another NULL | DuckDB up to 1.4 wrote a NULL | A later version wrote the text `NULL` |
+
+The markers of Databricks apply to the files in their own directory on their own worker. A copy that separates them needs a count.
+
+## Wrong guesses
+
+- The first version took `none`, `NaN` and the empty value for spellings of NULL. Those are ordinary values beside
+  `__HIVE_DEFAULT_PARTITION__`, so only the spellings that writers use for NULL remain.
+- A streaming sink has neither `_SUCCESS` nor consecutive numbers, so its log had to count as a commit.
+- MinIO lists an empty object `2027` and hides the objects below `2027/`, so that case is tested against a mock.
+- The first tests of directory markers counted CSV rows, and passed on 0.4.0, for which an empty marker was a shard without rows. They count shards now.
+
+## Checks and cost
+
+`profile` gave the same output as 0.4.0 for 35 earlier test inputs, and for 21 paths of ordinary layouts: those that pyarrow, DuckDB and Polars
+wrote, and the names of Spark, Hive, Trino, Dask, Redshift and Snowflake, which were written by a script.
+
+COST
