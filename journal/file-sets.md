@@ -50,7 +50,7 @@ Each row is one set of bytes with two histories. A count settles the first four,
 | `east.csv`, `corrected.csv` with a common key | A corrected copy | A load that wrote a key twice |
 | `part-1`, `part-2` | `part-0` or `part-3` was lost | The writer counts from 1 |
 | `archive/day=1/a.csv` and `b.csv` ([W66](bug-w66-linked-partition-unchecked.md)) | Moved out of a streaming sink, whose log lacks `b.csv` | Plain files |
-| `zone=NULL/a.csv`, without another NULL | DuckDB up to 1.4 wrote a NULL | A later version wrote the text `NULL` |
+| `zone=NULL/a.csv`, without another NULL | DuckDB up to 1.4 wrote a NULL | A later version wrote the text `NULL`. Only Parquet records its writer, and is refused for the earlier ones |
 
 The markers of Databricks apply to the files in their own directory on their own worker. A copy that separates them needs a count.
 
@@ -67,4 +67,13 @@ The markers of Databricks apply to the files in their own directory on their own
 `profile` gave the same output as 0.4.0 for 35 earlier test inputs, and for 21 paths of ordinary layouts: those that pyarrow, DuckDB and Polars
 wrote, and the names of Spark, Hive, Trino, Dask, Redshift and Snowflake, which were written by a script.
 
-COST
+Each directory is listed once more, and each file's attributes are read once more. These are medians and ranges of `profile` on 4 cores of a
+loaded machine, alternating with 0.4.0. The new build also had other changes.
+
+| Table | Runs | 0.4.0 | After |
+|---|---|---|---|
+| 10,000 CSV files of one row, in 1,000 partitions | 5 | 6.29 s (5.89-6.41) | 6.44 s (5.96-6.79) |
+| 4 such files | 15 | 0.32 s (0.31-0.37) | 0.33 s (0.30-0.39) |
+
+In S3, the markers come from the listing that finds the files. Further requests go to the directories above a named partition, to hidden
+entries that may be data, and to each commit marker of Databricks. They were not timed.

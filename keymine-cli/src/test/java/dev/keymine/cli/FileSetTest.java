@@ -3,6 +3,7 @@ package dev.keymine.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,12 +65,11 @@ class FileSetTest {
           a.csv _unknown.csv                                                        |[!_.]*       |1
           a.csv b.txt._COPYING_                                                     |*.csv        |1
           t/a.csv _temporary/0/b.csv                                                |t            |1
-          day=1/a.csv day=1_$folder$: day=2_$folder$: day=3: _temporary_$folder$:   |             |1
-          day=1/h=1/a.csv day=1/h=1_$folder$: day=1/h=2:                            |day=*/*      |1
           p-tid-1-a.csv p-tid-2-a.csv _started_2: _committed_2:{'added':['p-tid-2-a.csv'],'removed':['p-tid-1-a.csv']}||1
           d=1/p-tid-1-a.csv d=1/p-tid-1-b.csv d=1/old.csv d=1/_committed_1:{'added':['p-tid-1-a.csv'],'removed':[]}|*/*.csv|2
           a.csv b.csv _committed_vacuum7:{'added':[],'removed':['b.csv']}           |             |1
           base_0000002/000000_0 delta_0000001_0000001_0000/000000_0                 |base_0000002 |1
+          z=/a.csv z=none/a.csv z=__HIVE_DEFAULT_PARTITION__/a.csv                  |             |3
           code=01/a.csv code=1/a.csv code=A/a.csv code=NULL/a.csv                   |             |4
           """)
   void readsAWholeTable(String layout, @Nullable String pattern, long expectedRowCount)
@@ -96,7 +96,7 @@ class FileSetTest {
           a.csv b.csv._COPYING_                                           |        |_COPYING_
           d=1/a.csv d=2/b.csv._COPYING_                                   |*/*.csv |_COPYING_
           a.csv _unknown.csv                                              |*.csv   |_unknown.csv
-          d=1/a.csv d=2/.b.csv                                            |        |.b.csv
+          d=1/a.csv d=2/.b.CSV                                            |        |.b.CSV
           east/a.csv _unknown/d=1/a.csv                                   |        |_unknown/d=1/a.csv
           a.csv a_corrected.csv                                           |        |copy of
           d=1/a.csv:id\\n1 d=1/b.csv:id\\n1                               |        |equal content
@@ -143,6 +143,41 @@ class FileSetTest {
         readEverywhere(writeTable(layout), patterns, options.split(" ", -1))) {
       assertThat(result.parseOutput().getLong("row_count")).isEqualTo(expectedRowCount);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "day=1/a.csv day=1_$folder$: day=2_$folder$: day=3: _temporary_$folder$:,",
+    "day=1/h=1/a.csv day=1/h=1_$folder$: day=1/h=2:,day=*/*"
+  })
+  void countsNoDirectoryMarkerAsAShard(String layout, @Nullable String pattern) throws IOException {
+    readEverywhere(writeTable(layout), pattern, "--expect-shards=1")
+        .forEach(CommandResult::assertSuccess);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"v1.4.1,2", "v1.5.1,0"})
+  void refusesANullPartitionOnlyOfAnEarlierDuckDb(String version, int expectedStatus)
+      throws IOException {
+    Path source = Path.of("src/test/resources/tables/struct-key.parquet");
+    String table = "duckdb-" + version;
+    Files.writeString(
+        Files.createDirectories(getRoot().resolve(table + "/z=NULL")).resolve("a.parquet"),
+        Files.readString(source, StandardCharsets.ISO_8859_1).replace("v1.5.1", version),
+        StandardCharsets.ISO_8859_1);
+    minio.putDirectory(table, getRoot().resolve(table));
+    assertThat(readEverywhere(table, null))
+        .map(CommandResult::exitStatus)
+        .containsOnly(expectedStatus);
+    readEverywhere(table, null, "--partition-columns=z").forEach(CommandResult::assertSuccess);
+    readEverywhere(table, "z=NULL").forEach(CommandResult::assertSuccess);
+  }
+
+  @Test
+  void ignoresAHiddenLinkThatThePatternCannotMatch() throws IOException {
+    String table = writeTable("a.csv");
+    Files.createSymbolicLink(getRoot().resolve(table + "/_previous"), Path.of("absent"));
+    checkLocally(listPaths(table, "*.csv")).assertSuccess();
   }
 
   @Test

@@ -5,6 +5,8 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.file.GlobExpander;
 import dev.keymine.storage.file.SegmentGlob;
+import dev.keymine.storage.parquet.ParquetSchemas;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.FileListing;
 import dev.keymine.storage.spi.FileListing.Finding;
 import dev.keymine.storage.spi.FileListing.Kind;
@@ -17,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -39,6 +42,10 @@ final class DirectoryInspector {
   /** Ignores the suffix of a compression. */
   private static final Pattern EXTENSION =
       Pattern.compile(".+?\\.(\\p{Alpha}\\p{Alnum}*)(?:\\.(?:gz|zst|bz2|xz|zip|deflate))?");
+
+  /** From 1.5, DuckDB writes {@code name=NULL} only for the text. */
+  private static final Pattern NULL_WRITER =
+      Pattern.compile("DuckDB( version v(0|1\\.[0-4])\\..*)?");
 
   /** The entries that are not matches of the patterns. */
   interface Entries {
@@ -129,6 +136,9 @@ final class DirectoryInspector {
     if (inspectJobDirectory(directory)) {
       findings.add(new Finding(Kind.COMMITTED_DIRECTORY, directory));
     }
+    if (options.partitionColumns() == null && !paths.isEmpty()) {
+      inspectNullPartitions(paths.getFirst());
+    }
     boolean hasNamedFile = paths.stream().anyMatch(patterns::contains);
     for (String name : namesByDirectory.getOrDefault(directory, List.of())) {
       String path = directory + name;
@@ -139,11 +149,25 @@ final class DirectoryInspector {
             && findFile(path).isPresent()) {
           findings.add(new Finding(Kind.PARTIAL_COPY, path));
         }
-      } else if (!globs.isEmpty()) {
+      } else if (globs.stream().anyMatch(glob -> glob.matchesHiddenPrefix(splitPath(path)))) {
         streamHiddenFiles(path)
             .filter(this::isOmittedDataFile)
             .findFirst()
             .ifPresent(file -> findings.add(new Finding(Kind.OMITTED_FILE, file)));
+      }
+    }
+  }
+
+  private void inspectNullPartitions(String path) {
+    for (String partition : PartitionDirectories.parsePartition(path)) {
+      if (partition.endsWith("=NULL")) {
+        String columnName = partition.substring(0, partition.indexOf('='));
+        DataFile file = store.openFile(store.getFile(path));
+        if (ShardReaders.isParquet(file)
+            && NULL_WRITER.matcher(ParquetSchemas.readWriterName(file)).matches()
+            && !ParquetSchemas.readStoredNames(file).contains(columnName)) {
+          findings.add(new Finding(Kind.AMBIGUOUS_NULL, path, columnName));
+        }
       }
     }
   }
@@ -297,6 +321,6 @@ final class DirectoryInspector {
   /** Returns the empty string if {@code name} has no extension. */
   static String parseExtension(String name) {
     Matcher extension = EXTENSION.matcher(name);
-    return extension.matches() ? extension.group(1) : "";
+    return extension.matches() ? extension.group(1).toLowerCase(Locale.ROOT) : "";
   }
 }

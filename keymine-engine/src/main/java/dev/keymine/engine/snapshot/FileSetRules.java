@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether plain files are one whole table, for local commands, the workers' disks and S3
@@ -144,7 +145,8 @@ public final class FileSetRules {
                   : "the file is missing, although %s lists it; restore it, or pass --expect-shards N to read the others"
                       .formatted(finding.otherPath());
           case OMITTED_FILE ->
-              "this data file would be omitted, because a name in its path starts with '_' or '.'; pass its path too, or a pattern that excludes it, such as 'DIRECTORY/[!_.]*'";
+              "this data file would be omitted, because a name in its path starts with '_' or '.'; pass its path too, or exclude it with a pattern that has [!_.]* for that name";
+          case AMBIGUOUS_NULL -> describeNullPartition(finding.otherPath());
           case SHARED_INODE ->
               definition.hasShardCount() && definition.equalFiles() == EqualFiles.DISTINCT
                   ? null
@@ -154,6 +156,15 @@ public final class FileSetRules {
     if (reason != null) {
       throw InputErrors.createInvalidInput(finding.path(), reason);
     }
+  }
+
+  private @Nullable String describeNullPartition(String columnName) {
+    List<String> columnNames =
+        PartitionDirectories.detectNames(definition.patterns(), unfilteredPaths);
+    return columnNames.contains(columnName)
+        ? "DuckDB up to 1.4 writes %1$s=NULL for NULL and for that text; rename the directory to %1$s=__HIVE_DEFAULT_PARTITION__, or pass --partition-columns %2$s to read the text"
+            .formatted(columnName, String.join(",", columnNames))
+        : null;
   }
 
   private Set<String> listFindingPaths(FileListing.Kind kind) {

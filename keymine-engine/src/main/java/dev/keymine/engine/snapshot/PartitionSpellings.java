@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionSpellings {
   /** What Hive, DuckDB, Python and pandas write for NULL. */
   private static final Pattern NULL_TEXT =
-      Pattern.compile("(?i)|__HIVE_DEFAULT_PARTITION__|null|none|nan|nat|<na>|\\\\N");
+      Pattern.compile("__HIVE_DEFAULT_PARTITION__|NULL|null|None|nan|NaT|<NA>|\\\\N");
 
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,4})?");
@@ -130,7 +130,10 @@ final class PartitionSpellings {
     if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
       return text.toLowerCase(Locale.ROOT);
     }
-    if (text.isEmpty() || !Character.isDigit(text.charAt(0))) {
+    if (text.isEmpty()) {
+      return text;
+    }
+    if (!Character.isDigit(text.charAt(0))) {
       return null;
     }
     try {

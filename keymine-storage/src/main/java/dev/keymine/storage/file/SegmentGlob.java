@@ -48,6 +48,11 @@ public final class SegmentGlob {
     return computeStates(names, /* matchesHidden= */ true).get(segments.size());
   }
 
+  /** Returns whether {@link #matchesHiddenPath} can hold for {@code names} or a path below it. */
+  public boolean matchesHiddenPrefix(List<String> names) {
+    return !computeStates(names, /* matchesHidden= */ true).isEmpty();
+  }
+
   /** Returns whether a wildcard or a recursion selects the files of the directory {@code names}. */
   public boolean matchesDirectory(List<String> names) {
     BitSet states = computeStates(names, /* matchesHidden= */ false);

@@ -1,6 +1,7 @@
 package dev.keymine.storage.parquet;
 
 import dev.hardwood.internal.reader.ParquetMetadataReader;
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.schema.ColumnSchema;
 import dev.keymine.storage.file.ColumnNames;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToIntFunction;
 
 /** Reads and merges the schemas of Parquet files. */
@@ -67,10 +69,17 @@ public final class ParquetSchemas {
   }
 
   public static boolean isWrittenByIceberg(DataFile data) {
+    return readMetadata(data).keyValueMetadata().containsKey("iceberg.schema");
+  }
+
+  /** Returns the footer's {@code created_by}, or the empty string. */
+  public static String readWriterName(DataFile data) {
+    return Objects.toString(readMetadata(data).createdBy(), "");
+  }
+
+  private static FileMetaData readMetadata(DataFile data) {
     try (VerifiedFile file = new VerifiedFile(data)) {
-      return file.decodePart("footer", () -> ParquetMetadataReader.readMetadata(file))
-          .keyValueMetadata()
-          .containsKey("iceberg.schema");
+      return file.decodePart("footer", () -> ParquetMetadataReader.readMetadata(file));
     }
   }
 

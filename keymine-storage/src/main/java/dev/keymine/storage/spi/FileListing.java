@@ -28,11 +28,15 @@ public record FileListing(List<String> paths, List<Finding> findings) {
     MISSING_FILE,
     /** A data file that the patterns omit only because a name starts with {@code _} or a dot. */
     OMITTED_FILE,
+    /**
+     * A file below {@code name=NULL}, by a writer that uses that name for NULL and for the text.
+     */
+    AMBIGUOUS_NULL,
     /** A listed file whose inode is also listed in another partition. */
     SHARED_INODE
   }
 
-  /** {@code otherPath} is the commit marker or the other link, and otherwise empty. */
+  /** {@code otherPath} is the commit marker, the other link or the column, and otherwise empty. */
   public record Finding(Kind kind, String path, String otherPath) {
     public Finding(Kind kind, String path) {
       this(kind, path, "");
