@@ -74,6 +74,8 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [restore](restore.md) | Access after a restore, and uploads in backups |
 | | [trust-model](trust-model.md) | Revoking keys, and what stays trusted |
 | | [startup](startup.md) | Startup time and JVM options |
+| | [export-limits](export-limits.md) | Exports that keep all keys, and state their limits |
+| | [id-beside-name-with-typos](id-beside-name-with-typos.md) | The evidence for what an id determines |
 | Structure | [modules](modules.md) | Module boundaries |
 | Testing | [planted-table](planted-table.md) | The planted table |
 | | [second-source](second-source.md) | A second source for billions of items |

@@ -74,7 +74,7 @@ class ApproximateProfile(Profile):
     def __init__(self, transport: Transport, status: JsonObject) -> None:
         super().__init__(transport, status)
         self._report = transport.fetch_json(Request("GET", ("jobs", self.job_id, self._RESOURCE)))
-        # The state of such a job is complete at its max_lhs, which has a default.
+        # Before release 0.5.0, the state of such a job was complete at its max_lhs.
         self.complete = self._report["checked_level"] == self._report["column_count"]
 
     @cached_property

@@ -104,7 +104,8 @@ export async function createForeignKeyPanel(job, query, signal) {
         createReportDownloads(job,
             [['CSV', 'csv', 'csv'], ['SQL', 'sql', 'sql'], ['dbt', 'dbt', 'yml'], ['Contract', 'contract', 'yml'], ['Mermaid', 'mermaid', 'mmd']])),
     verdict === 'reference' && items.length > 0 && createCard('Tables',
-        createHint('A box names the columns that reference its table. A reference with orphans is dashed.'),
+        createHint('A box names the columns that reference its table. A reference with orphans is dashed.',
+            items.length > MAX_DRAWN_REFERENCE_COUNT && ` The first ${MAX_DRAWN_REFERENCE_COUNT} references are drawn.`),
         html('div', {class: 'scroll'}, drawTrees(buildReferenceTrees(tablesByName, items.slice(0, MAX_DRAWN_REFERENCE_COUNT)), 'References'))),
   ];
 }

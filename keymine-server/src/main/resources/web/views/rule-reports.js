@@ -86,6 +86,7 @@ async function createApproximatePanel(job, query, signal) {
       .sort((left, right) => left.lhs.length - right.lhs.length || left.violation_count - right.violation_count);
   return createCard('Broken by a few rows',
       createHint(`Each holds after removing at most ${formatQuantity(report.max_violations, 'row')}. `,
+          report.checked_level < report.column_count && `Items with more than ${formatQuantity(Math.max(0, report.checked_level), 'LHS column')} may be missing. `,
           'The downloads also have the items that hold on all rows, and the dependencies of keys.'),
       createPagedTable(query, (offset) => formatLink(['jobs', job.id], {offset}), [
         ['Item', createItemLabel],

@@ -41,7 +41,8 @@ function createNearMissCard(job, summary) {
     ...summary.nearly_unique_columns.map(({column, duplicate_row_count: count}) => ({lhs: [column], rhs: null, count})),
     ...summary.broken_dependencies.map(({lhs, rhs, removal_row_count: count}) => ({lhs, rhs, count})),
   ];
-  return items.length > 0 && createCard('Broken by a few rows', createTable([
+  return items.length > 0 && createCard('Broken by a few rows', createHint(
+      'This is a selection. To find all, submit a job with "Rows that may break an item".'), createTable([
     ['Item', createItemLabel],
     ['Rows to remove', ({count}) => formatCount(count), 'number'],
     ['', (item) => createListRowsButton(job, item, job.options.nulls), 'number'],

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,81 @@ class AdviceTest {
         .doesNotContain("ALTER invoice_id");
     assertThat(listKeys(profileTable(table, "decomposition", "--top", 1)))
         .containsExactly("PRIMARY KEY (\"order_id\");", "PRIMARY KEY (\"order_id\", \"line\");");
+  }
+
+  @Test
+  void enforcesEveryRealKeyInADecomposition() throws IOException {
+    Path table =
+        writeTable(
+            "row_id,order_id,order_number,line,store_id",
+            row -> joinFields(row, row / 4, "N" + row / 4, row % 4, row / 4 % 50));
+    String script = profileTable(table, "decomposition").replace("\"", "");
+    assertThat(profileTable(table, "sql").replace("\"", ""))
+        .contains("UNIQUE (order_id, line)", "UNIQUE (order_number, line)");
+    assertThat(script)
+        .contains(
+            "table_main ADD PRIMARY KEY (row_id)",
+            "table_main ADD UNIQUE (order_id, line)",
+            "table_order ADD UNIQUE (order_number)");
+  }
+
+  @Test
+  void keepsTheColumnsOfARealKeyInOneTable() throws IOException {
+    Path table =
+        writeTable(
+            "row_id,order_id,order_date,depot_id,sequence_number",
+            row ->
+                joinFields(row, row / 8, "d" + row / 80, row / 8 % 100, row / 800 * 8 + row % 8));
+    assertThat(profileTable(table, "decomposition").replace("\"", ""))
+        .contains("table_main ADD UNIQUE (depot_id, sequence_number)", "SELECT DISTINCT order_id");
+  }
+
+  @Test
+  void enforcesWhatAnIdDeterminesBesideANameWithTypos() throws IOException {
+    Path table =
+        writeTable(
+            "product_id,product_name,subcategory",
+            row ->
+                joinFields(
+                    row % 300,
+                    "Product " + row % 300 + (row % 4001 == 0 ? " typo" : ""),
+                    "s" + row % 300 % 40));
+    assertThat(profileTable(table, "contract"))
+        .contains("{lhs: [\"product_id\"], rhs: [\"subcategory\"]}");
+  }
+
+  @Test
+  void saysThatBrokenRulesAreOmitted() throws IOException {
+    Path table =
+        writeTable(
+            IntStream.rangeClosed(0, 20).mapToObj(i -> "c" + i).collect(Collectors.joining(",")),
+            row ->
+                row % 200
+                    + IntStream.rangeClosed(1, 20)
+                        .mapToObj(i ->
+                            ","
+                                + (row == 0
+                                    ? 9
+                                    : new SplittableRandom(row % 200 * 100 + i).nextInt(9)))
+                        .collect(Collectors.joining()));
+    assertThat(profileTable(table, "summary")).containsPattern("1 row\n  \\(\\+\\d+ more\\)");
+    assertThat(profileTable(table, "summary", "--top", 100)).contains("a selection");
+    assertThat(profileTable(table, "contract", "--max-error", 1, "--max-lhs", 1))
+        .contains("# The top 12 of 20;");
+  }
+
+  @Test
+  void statesTheDefaultLimitOfAnApproximateSearch() throws IOException {
+    Path table =
+        writeTable(
+            "a,b,c,d", row -> joinFields(row % 10, row / 10 % 10, row / 100 % 10, row / 1000));
+    CommandResult result = runCommand("profile", table, "--max-error", 1, "--format", "csv");
+    assertThat(result.assertSuccess()).doesNotContain("key,");
+    assertThat(result.error()).contains("limited by --max-lhs", "0-3");
+    assertThat(profileTable(table, "summary", "--max-error", 1)).contains("PARTIAL RESULT");
+    assertThat(profileTable(table, "summary", "--max-error", 1, "--max-lhs", 4))
+        .contains("1 minimal key")
+        .doesNotContain("PARTIAL RESULT");
   }
 
   @Test

@@ -270,7 +270,7 @@ class HttpApiTest {
   void servesTheReportsOfRuleJobsOnlyToReaders() {
     String check = runRuleJob("{'contract': 'dependencies: [{lhs: [postcode], rhs: [weight]}]'}");
     String listing = runRuleJob("{'violations': {'lhs': ['postcode']}}");
-    String approximate = runRuleJob("{'max_error': '20%'}");
+    String approximate = runRuleJob("{'max_error': '20%', 'max_lhs': 9}");
     assertThat(sendExpecting(200, ana, "GET", check + "/report", ""))
         .contains("\"passed\":false", "Oslo");
     assertThat(sendExpecting(200, ana, "GET", check + "/report?format=junit", ""))

@@ -258,7 +258,8 @@ class JudgmentAgreementTest {
           .allMatch(rhs -> realRules.contains(new Rule(Set.copyOf(group.lhs()), rhs)));
     }
     for (Decomposition.Table table :
-        Decomposition.create(reader, Summary.MAX_TOP, Decomposition.Choices.NONE).tables()) {
+        Decomposition.create(reader, Summary.MAX_TOP, Decomposition.Choices.NONE, List.of())
+            .tables()) {
       Set<String> key = getNames(reader, table.keyColumns());
       assertThat(getNames(reader, table.columns()))
           .as("key=%s", key)

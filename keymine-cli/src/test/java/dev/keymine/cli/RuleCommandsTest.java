@@ -161,7 +161,8 @@ class RuleCommandsTest {
                 .assertSuccess());
     assertThat(fixture.runCommand("job", "status", id, "--json").parseOutput())
         .containsEntry("kind", "approximate")
-        .containsEntry("state", "complete");
+        .containsEntry("state", "partial")
+        .containsEntry("reason", "max_lhs");
     assertThat(
             fixture
                 .runCommand("job", "submit", "after", "--max-error", 1, "--max-lhs", 1, "--wait")

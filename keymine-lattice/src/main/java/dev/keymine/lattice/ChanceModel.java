@@ -151,7 +151,7 @@ public final class ChanceModel {
   }
 
   /** Returns the coarsest other class that determines all columns of the item, or -1. */
-  private int findEntity(int[] lhs, int rhs) {
+  public int findEntity(int[] lhs, int rhs) {
     for (int entity : coarsestFirst) {
       boolean determinesAll = holdsOnSample(entity, rhs);
       for (int i = 0; i < lhs.length && determinesAll; i++) {

@@ -6,6 +6,7 @@ import dev.keymine.api.Contract;
 import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.ListingOptions;
+import dev.keymine.api.PartialReason;
 import dev.keymine.api.Rule;
 import dev.keymine.api.RuleSettings;
 import dev.keymine.api.RuleTask;
@@ -232,7 +233,8 @@ final class RuleOracle {
   private RuleReport runJob(int maxLhs, boolean keysOnly, RuleTask task) {
     RuleOutcome outcome =
         runner.runJob(createOptions(maxLhs, keysOnly, task), new ByteArrayOutputStream());
-    assertThat(outcome.partialReason()).isNull();
+    assertThat(outcome.partialReason())
+        .isEqualTo(task.maxError() != null && maxLhs < columnCount ? PartialReason.MAX_LHS : null);
     return outcome.report();
   }
 

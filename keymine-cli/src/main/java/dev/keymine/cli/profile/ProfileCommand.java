@@ -4,6 +4,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobView;
 import dev.keymine.api.PartialReason;
+import dev.keymine.api.result.RuleReport;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.RemoteJobs;
@@ -21,6 +22,7 @@ import dev.keymine.cli.result.RemoteResult;
 import dev.keymine.cli.result.ReportResult;
 import dev.keymine.cli.result.ResultSource;
 import dev.keymine.cli.terminal.JobReporter;
+import dev.keymine.cli.terminal.JobText;
 import dev.keymine.client.ApiClient;
 import dev.keymine.client.ClientConfig;
 import dev.keymine.client.RemoteSnapshots;
@@ -127,9 +129,15 @@ public final class ProfileCommand extends BaseCommand {
     printResult(new ReportResult(RuleReportJson.encodeReport(outcome.report())));
     PartialReason reason = outcome.partialReason();
     if (reason != null) {
-      reporter.printMessage("Partial result (" + reason.getDescription() + ")");
+      reporter.printMessage(
+          "Partial result ("
+              + reason.getDescription()
+              + "); levels fully checked: "
+              + JobText.formatLevels(((RuleReport.Approximate) outcome.report()).checkedLevel()));
     }
-    return reason == null ? ExitStatus.SUCCESS : ExitStatus.PARTIAL;
+    return reason == null || reason == PartialReason.MAX_LHS
+        ? ExitStatus.SUCCESS
+        : ExitStatus.PARTIAL;
   }
 
   private int profileInProcess(JobOptions options, JobReporter reporter) throws IOException {

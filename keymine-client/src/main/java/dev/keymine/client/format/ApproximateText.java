@@ -83,10 +83,19 @@ final class ApproximateText {
                 ContractLines.formatHeader(
                     report.getLong("row_count"), NullSemantics.isDistinct(report)));
     for (boolean keys : List.of(true, false)) {
+      List<JsonObject> items =
+          rankItems(report.getObjects("items"), keys).stream()
+              .filter(item -> !keys || !item.getList("lhs").isEmpty())
+              .toList();
+      int shownCount = Math.min(items.size(), top == 0 ? DEFAULT_TOP : top);
+      if (shownCount < items.size()) {
+        text.append(
+            "# The top %d of %s; --top N changes the number.\n"
+                .formatted(shownCount, formatCount(items.size())));
+      }
       text.append(keys ? "keys:\n" : "dependencies:\n");
-      rankItems(report.getObjects("items"), keys).stream()
-          .filter(item -> !keys || !item.getList("lhs").isEmpty())
-          .limit(top == 0 ? DEFAULT_TOP : top)
+      items
+          .subList(0, shownCount)
           .forEach(item ->
               text.append(
                   ContractLines.formatRule(
@@ -99,7 +108,7 @@ final class ApproximateText {
 
   private static String describeLevels(JsonObject report) {
     long checkedLevel = report.getLong("checked_level");
-    return checkedLevel == report.getLong("max_lhs")
+    return checkedLevel == report.getLong("column_count")
         ? "Searched up to " + formatCount(checkedLevel, "LHS column", "LHS columns") + "."
         : "PARTIAL RESULT: " + Phrases.describePartialResult((int) checkedLevel);
   }

@@ -90,7 +90,8 @@ final class JoinText {
   }
 
   private static void appendValues(String title, List<JsonObject> values, StringBuilder text) {
-    text.append(values.isEmpty() ? "" : "\n" + title + "\n");
+    String suffix = values.size() > SHOWN_VALUE_COUNT ? " (top " + SHOWN_VALUE_COUNT + ")" : "";
+    text.append(values.isEmpty() ? "" : "\n" + title + suffix + "\n");
     for (JsonObject value : values.stream().limit(SHOWN_VALUE_COUNT).toList()) {
       text.append(
           "%16s  %s\n"

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a job with a {@code RuleTask} ended.
  *
- * @param partialReason null unless an approximate search stopped before its last level
+ * @param partialReason null unless an approximate search has not checked all levels
  */
 public record RuleOutcome(
     @Nullable PartialReason partialReason, RuleReport report, JobStatistics statistics) {}

@@ -27,6 +27,9 @@ final class ContractExport {
                     .formatted(Names.formatNames(group.lhs()), Names.formatNames(group.rhs())));
       }
     }
+    if (!header.keysOnly()) {
+      keys.notes().add("Of the accidental dependencies, only top-ranked ones are named.");
+    }
     RealDependencies.Cover cover = new RealDependencies(reader).findCover();
     for (RealDependencies.Dependency dependency : cover.inverted()) {
       keys.notes()

@@ -19,6 +19,8 @@ final class DecompositionExport {
 
   private final ResultReader reader;
   private final TableName sourceName;
+  private final int maxTableCount;
+  private final ExportedKeys keys;
   private final Decomposition decomposition;
   private final SqlIdentifiers identifiers;
   private final IndexLimits limits;
@@ -28,11 +30,15 @@ final class DecompositionExport {
   private DecompositionExport(ResultReader reader, FormatOptions options) {
     this.reader = reader;
     sourceName = options.getTable();
+    maxTableCount = options.top() == 0 ? Summary.DEFAULT_GROUP_COUNT : options.top();
+    // Asking for fewer tables must not omit constraints.
+    keys = ExportedKeys.select(reader, Math.max(options.top(), FormatOptions.DEFAULT_EXPORT_COUNT));
     decomposition =
         Decomposition.create(
             reader,
-            options.top() == 0 ? Summary.DEFAULT_GROUP_COUNT : options.top(),
-            options.choices());
+            maxTableCount,
+            options.choices(),
+            keys.realKeys().stream().map(Summary.Key::columns).toList());
     identifiers = new SqlIdentifiers(reader);
     limits = new IndexLimits(reader.getHeader().columns());
     usedNames.add(SqlIdentifiers.truncate(sourceName.getSimpleName(), ""));
@@ -44,16 +50,20 @@ final class DecompositionExport {
       String reason =
           reader.getHeader().keysOnly()
               ? "dependencies were not searched."
-              : "no real dependency has an identifier without NULLs as its LHS that repeats enough to save space.";
+              : "no real dependency has an identifier without NULLs as its LHS that repeats enough to save space outside the keys.";
       return Phrases.formatExportHeader(reader, "--", List.of("No decomposition: " + reason))
           + export.formatAccidentalKeys();
     }
     export.appendStatements();
-    return Phrases.formatExportHeader(
-            reader,
-            "--",
-            List.of(
-                "A lossless decomposition. Steer it with --extract A,B, --keep A,B and --top N."))
+    List<String> notes = new ArrayList<>();
+    notes.add("A lossless decomposition. Steer it with --extract A,B, --keep A,B and --top N.");
+    if (options.choices().extractedKeys().isEmpty()
+        && export.decomposition.tables().size() + export.decomposition.accidentalKeys().size()
+            >= export.maxTableCount) {
+      notes.add("Limited to the top " + export.maxTableCount + " left-hand sides; more may exist.");
+    }
+    notes.addAll(export.keys.notes());
+    return Phrases.formatExportHeader(reader, "--", notes)
         + export.formatAccidentalKeys()
         + export.sql;
   }
@@ -85,6 +95,9 @@ final class DecompositionExport {
           "DISTINCT ",
           table.columns(),
           Optional.of(key));
+      for (String column : listNames(table.uniqueColumns())) {
+        appendUnique(names.getLast(), List.of(column));
+      }
     }
     BitSet mainColumns = decomposition.mainColumns();
     names.add(reserveName("main"));
@@ -94,6 +107,7 @@ final class DecompositionExport {
         "",
         mainColumns,
         decomposition.primaryKey());
+    decomposition.uniqueKeys().forEach(key -> appendUnique(names.getLast(), listNames(key)));
     sql.append('\n');
     for (int i = 0; i < tables.size(); i++) {
       appendForeignKey(names, i);
@@ -127,6 +141,11 @@ final class DecompositionExport {
     appendNotNull(name, columns);
     primaryKey.ifPresent(key ->
         sql.append(SqlExport.formatKeyConstraint(identifiers, limits, name, "PRIMARY KEY", key)));
+  }
+
+  private void appendUnique(TableName name, List<String> key) {
+    String constraint = "UNIQUE" + SqlExport.formatNullsClause(reader, key);
+    sql.append(SqlExport.formatKeyConstraint(identifiers, limits, name, constraint, key));
   }
 
   /** A struct field becomes a column of its own. */

@@ -17,7 +17,7 @@ public record FormatOptions(
     String tableName, ItemFilter filter, int top, Decomposition.Choices choices) {
   public static final FormatOptions DEFAULT =
       new FormatOptions("profiled_table", ItemFilter.ALL, 0);
-  private static final int DEFAULT_EXPORT_COUNT = 10;
+  static final int DEFAULT_EXPORT_COUNT = 10;
 
   public FormatOptions {
     Summary.checkTop(top);

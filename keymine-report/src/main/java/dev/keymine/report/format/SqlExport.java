@@ -28,10 +28,7 @@ final class SqlExport {
             formatKeyConstraint(identifiers, limits, options.getTable(), "PRIMARY KEY", key)));
     for (Summary.Key key : keys) {
       if (!key.columns().equals(primaryKey.orElse(null))) {
-        // Plain UNIQUE treats NULLs as distinct, and would enforce less than was verified.
-        boolean nullsEqual =
-            !reader.getHeader().nullsDistinct() && !key.nullableColumns().isEmpty();
-        String nullsClause = nullsEqual ? " NULLS NOT DISTINCT" : "";
+        String nullsClause = formatNullsClause(reader, key.columns());
         // A constraint cannot name the field of a composite column, but an index can.
         sql.append(
             ExportedKeys.hasStructField(reader, key.columns())
@@ -50,6 +47,14 @@ final class SqlExport {
       }
     }
     return sql.toString();
+  }
+
+  /** Plain UNIQUE treats NULLs as distinct, and would enforce less than was verified. */
+  static String formatNullsClause(ResultReader reader, List<String> key) {
+    return !reader.getHeader().nullsDistinct()
+            && key.stream().anyMatch(name -> ExportedKeys.findColumn(reader, name).nullCount() > 0)
+        ? " NULLS NOT DISTINCT"
+        : "";
   }
 
   /**

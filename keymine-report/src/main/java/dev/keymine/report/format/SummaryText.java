@@ -8,6 +8,7 @@ import dev.keymine.report.rank.Summary;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Lays out a {@link Summary} for a terminal. */
@@ -15,6 +16,7 @@ final class SummaryText {
   private static final int LINE_WIDTH = 100;
   private static final int DEFAULT_EQUIVALENCE_COUNT = 10;
   private static final int DEFAULT_NEAR_KEY_COUNT = 3;
+  private static final int DEFAULT_BROKEN_DEPENDENCY_COUNT = 5;
   private static final String ACCIDENTAL_HEADING =
       "Explained by chance, so more rows may break them\n";
 
@@ -115,13 +117,15 @@ final class SummaryText {
     }
     text.append(
         "\nEquivalent columns (each determines the others; the first stands for its group)\n");
-    int shownCount =
-        fitsScreen ? Math.min(groups.size(), DEFAULT_EQUIVALENCE_COUNT) : groups.size();
-    for (List<String> group : groups.subList(0, shownCount)) {
-      appendList("  ", group, " = ", 0);
-    }
-    if (shownCount < groups.size()) {
-      text.append("  (+").append(groups.size() - shownCount).append(" more)\n");
+    appendItems(groups, DEFAULT_EQUIVALENCE_COUNT, group -> appendList("  ", group, " = ", 0));
+  }
+
+  /** Appends up to {@code screenCount} items if lists are cut, and then the number omitted. */
+  private <T> void appendItems(List<T> items, int screenCount, Consumer<T> appendItem) {
+    int shownCount = fitsScreen ? Math.min(items.size(), screenCount) : items.size();
+    items.subList(0, shownCount).forEach(appendItem);
+    if (shownCount < items.size()) {
+      text.append(' ').append(formatOmittedCount(items.size() - shownCount)).append('\n');
     }
   }
 
@@ -171,23 +175,26 @@ final class SummaryText {
     if (columns.isEmpty() && summary.brokenDependencies().isEmpty()) {
       return;
     }
-    text.append("\nBroken by a few rows (list them: keymine violations; search: --max-error)\n");
-    for (Summary.NearlyUniqueColumn column :
-        columns.subList(
-            0, Math.min(columns.size(), fitsScreen ? DEFAULT_NEAR_KEY_COUNT : columns.size()))) {
-      text.append(
-          "  %s is unique but for %s\n"
-              .formatted(
-                  Names.formatName(column.column()),
-                  Phrases.formatCount(column.duplicateRowCount(), "row", "rows")));
-    }
-    for (Summary.BrokenDependency item : summary.brokenDependencies()) {
-      text.append(
-          "  %s holds but for %s\n"
-              .formatted(
-                  new ResultItem(item.kind(), item.lhs(), item.rhs()).formatText(),
-                  Phrases.formatCount(item.removalRowCount(), "row", "rows")));
-    }
+    text.append(
+        "\nBroken by a few rows (a selection; all: --max-error; their rows: keymine violations)\n");
+    appendItems(
+        columns,
+        DEFAULT_NEAR_KEY_COUNT,
+        column ->
+            text.append(
+                "  %s is unique but for %s\n"
+                    .formatted(
+                        Names.formatName(column.column()),
+                        Phrases.formatCount(column.duplicateRowCount(), "row", "rows"))));
+    appendItems(
+        summary.brokenDependencies(),
+        DEFAULT_BROKEN_DEPENDENCY_COUNT,
+        item ->
+            text.append(
+                "  %s holds but for %s\n"
+                    .formatted(
+                        new ResultItem(item.kind(), item.lhs(), item.rhs()).formatText(),
+                        Phrases.formatCount(item.removalRowCount(), "row", "rows"))));
   }
 
   /** Rounds to two digits, since the prediction is no more precise. */

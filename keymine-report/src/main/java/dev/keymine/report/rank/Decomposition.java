@@ -23,20 +23,24 @@ import java.util.stream.IntStream;
  *
  * @param tables in the order of extraction; joining them in reverse order restores the table
  * @param primaryKey the source's, whose columns stay in the main table
+ * @param uniqueKeys the further keys of the main table
  * @param accidentalKeys the left-hand sides that would have been extracted if they were real
  */
 public record Decomposition(
     List<Table> tables,
     BitSet mainColumns,
     Optional<List<String>> primaryKey,
+    List<BitSet> uniqueKeys,
     List<BitSet> accidentalKeys) {
 
   /**
    * An extracted table. {@code columns} includes {@code keyColumns}.
    *
+   * @param uniqueColumns those of a source key, for which the main table has the equivalent key
+   *     column
    * @param rowCount -1 if it was not counted
    */
-  public record Table(BitSet keyColumns, BitSet columns, long rowCount) {}
+  public record Table(BitSet keyColumns, BitSet columns, BitSet uniqueColumns, long rowCount) {}
 
   /**
    * The user's choices, by column name.
@@ -56,17 +60,74 @@ public record Decomposition(
   /**
    * Extracts up to {@code maxTableCount} tables. The most redundant LHS of a level goes first, so a
    * nation is extracted before the customer that refers to it.
+   *
+   * @param keys of the source, which the constraints of the tables must imply
    */
-  public static Decomposition create(ResultReader reader, int maxTableCount, Choices choices) {
+  public static Decomposition create(
+      ResultReader reader, int maxTableCount, Choices choices, List<List<String>> keys) {
+    Optional<List<String>> primaryKey = KeyRanker.findPrimaryKey(reader, _ -> true);
+    BitSet keptColumns = findColumns(reader, choices.keptColumns);
+    primaryKey.ifPresent(key -> keptColumns.or(findColumns(reader, key)));
+    while (true) {
+      Decomposition result = extractTables(reader, maxTableCount, choices, primaryKey, keptColumns);
+      BitSet requiredColumns = new BitSet();
+      for (List<String> key : keys) {
+        requiredColumns.or(result.addKey(reader, findColumns(reader, key)));
+      }
+      if (requiredColumns.isEmpty()) {
+        primaryKey.ifPresent(key -> result.uniqueKeys.remove(findColumns(reader, key)));
+        return result;
+      }
+      keptColumns.or(requiredColumns);
+    }
+  }
+
+  /**
+   * Adds the constraints that imply {@code key}. Returns its columns that must stay in the main
+   * table instead, since no constraint spans two tables.
+   */
+  private BitSet addKey(ResultReader reader, BitSet key) {
+    BitSet mainKey = (BitSet) key.clone();
+    BitSet requiredColumns = new BitSet();
+    for (int column : key.stream().filter(each -> !mainColumns.get(each)).toArray()) {
+      Optional<Table> table =
+          tables.stream()
+              .filter(each ->
+                  each.columns.get(column)
+                      && each.keyColumns.cardinality() == 1
+                      && each.keyColumns.intersects(mainColumns)
+                      && areEquivalent(reader, column, each.keyColumns.nextSetBit(0)))
+              .findFirst();
+      if (table.isPresent()) {
+        table.get().uniqueColumns.set(column);
+        mainKey.clear(column);
+        mainKey.or(table.get().keyColumns);
+      } else {
+        requiredColumns.set(column);
+      }
+    }
+    if (!uniqueKeys.contains(mainKey)) {
+      uniqueKeys.add(mainKey);
+    }
+    return requiredColumns;
+  }
+
+  private static boolean areEquivalent(ResultReader reader, int first, int second) {
+    return reader.getHeader().columnClasses().stream()
+        .anyMatch(members ->
+            Arrays.stream(members).filter(each -> each == first || each == second).count() == 2);
+  }
+
+  private static Decomposition extractTables(
+      ResultReader reader,
+      int maxTableCount,
+      Choices choices,
+      Optional<List<String>> primaryKey,
+      BitSet keptColumns) {
     Decomposition result =
         new Decomposition(
-            new ArrayList<>(),
-            new BitSet(),
-            KeyRanker.findPrimaryKey(reader, _ -> true),
-            new ArrayList<>());
+            new ArrayList<>(), new BitSet(), primaryKey, new ArrayList<>(), new ArrayList<>());
     result.mainColumns.set(0, reader.getHeader().columns().size());
-    BitSet keptColumns = findColumns(reader, choices.keptColumns);
-    result.primaryKey.ifPresent(key -> keptColumns.or(findColumns(reader, key)));
     if (choices.extractedKeys.isEmpty()) {
       result.extractTopRanked(reader, maxTableCount, keptColumns);
     }
@@ -111,7 +172,7 @@ public record Decomposition(
     columns.and(mainColumns);
     columns.andNot(keptColumns);
     columns.or(keyColumns);
-    return new Table(keyColumns, columns, rowCount);
+    return new Table(keyColumns, columns, new BitSet(), rowCount);
   }
 
   private void addTable(Table table) {

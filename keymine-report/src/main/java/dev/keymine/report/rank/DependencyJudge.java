@@ -1,6 +1,7 @@
 package dev.keymine.report.rank;
 
 import dev.keymine.lattice.ChanceModel;
+import dev.keymine.lattice.ClassStatistics;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.report.model.BlockSource;
 import dev.keymine.report.model.Blocks;
@@ -23,6 +24,9 @@ final class DependencyJudge {
   /** Only this many of the best real keys bound the violations that chance predicts. */
   private static final int MAX_BOUNDING_KEY_COUNT = 12;
 
+  /** An identifier with this share of another column's distinct values denotes the same entity. */
+  private static final double MIN_SAME_ENTITY_RATIO = 0.9;
+
   private static final Comparator<Judged> ORDER =
       Comparator.<Judged>comparingInt(item -> item.lhs.length)
           .thenComparingDouble(item -> -item.expectedCount)
@@ -37,6 +41,9 @@ final class DependencyJudge {
   private final ResultReader reader;
   private final Siblings siblings;
 
+  /** By class, of the column that stands for it. */
+  private final List<Identifiers.Role> roles;
+
   /** A dependency, and the violations that chance predicts for it. */
   record Judged(int[] lhs, int rhs, double expectedCount) {}
 
@@ -44,6 +51,14 @@ final class DependencyJudge {
     this.reader = reader;
     model = new ChanceModel(reader.getHeader().rowCount(), reader.getHeader().classStatistics());
     realKeys = model.hasStatistics() ? new KeyRanker(reader).findRealKeys() : List.of();
+    roles =
+        new ClassMembers(reader.getHeader())
+            .classes.stream()
+                .map(members ->
+                    members.length == 0
+                        ? Identifiers.Role.OTHER
+                        : Identifiers.classifyColumn(reader.getHeader().columns().get(members[0])))
+                .toList();
     siblings = new Siblings(model);
     listItems(MAX_COMPARED_COUNT, _ -> true).forEach(item -> siblings.addItem(item.lhs, item.rhs));
   }
@@ -63,10 +78,26 @@ final class DependencyJudge {
   /** Two rows that violate a dependency also differ on every real key. */
   double estimateViolations(int[] lhs, int rhs) {
     double count = model.estimateViolations(lhs, rhs);
+    int entity = lhs.length == 1 && model.hasStatistics() ? model.findEntity(lhs, rhs) : -1;
+    if (entity >= 0 && isIdentifierOf(lhs[0], entity)) {
+      return Math.max(count, estimateViolations(new int[] {entity}, rhs));
+    }
     for (int i = 0; i < Math.min(realKeys.size(), MAX_BOUNDING_KEY_COUNT) && lhs.length > 1; i++) {
       count = Math.min(count, model.estimateCollisionsBeyond(lhs, realKeys.get(i)));
     }
     return count;
+  }
+
+  /**
+   * A name with a few typos determines its id, and then seems to be the entity whose few repeated
+   * ids are all the evidence for what the id determines. The id has the evidence of that name.
+   */
+  private boolean isIdentifierOf(int column, int entity) {
+    List<ClassStatistics> classes = reader.getHeader().classStatistics();
+    return roles.get(column).compareTo(Identifiers.Role.CODE) <= 0
+        && roles.get(column).compareTo(roles.get(entity)) < 0
+        && classes.get(column).distinctCount()
+            >= MIN_SAME_ENTITY_RATIO * classes.get(entity).distinctCount();
   }
 
   /**

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param dependencies by descending redundancy, the real ones first, with left-hand sides of over
  *     two columns last
  * @param nearlyUniqueColumns counted columns in which at most 1% of the rows repeat a value
- * @param brokenDependencies counted dependencies that at most 1% of the rows break
+ * @param brokenDependencies the few dependencies that the job has counted, if at most 1% of the
+ *     rows break them
  */
 public record Summary(
     long rowCount,
@@ -129,11 +130,11 @@ public record Summary(
             .map(group -> describeGroup(reader, classes, group))
             .toList(),
         findNearlyUniqueColumns(reader, classes),
-        findBrokenDependencies(reader, classes, top == 0 ? DEFAULT_KEY_COUNT : top));
+        findBrokenDependencies(reader, classes));
   }
 
   private static List<BrokenDependency> findBrokenDependencies(
-      ResultReader reader, List<int[]> classes, int limit) {
+      ResultReader reader, List<int[]> classes) {
     ProfileResult header = reader.getHeader();
     List<String> names = reader.getColumnNames();
     List<BrokenDependency> broken = new ArrayList<>();
@@ -160,7 +161,6 @@ public record Summary(
     }
     return broken.stream()
         .sorted(Comparator.comparingLong(BrokenDependency::removalRowCount))
-        .limit(limit)
         .toList();
   }
 

@@ -120,7 +120,7 @@ class PostgresExportTest {
               runExport(table, ResultFormat.SQL, tableName, "SELECT count(*) FROM " + source + ";"))
           .isEqualTo("30\n");
       if (!Decomposition.create(
-              ResultReader.of(table.computeResult()), 1, Decomposition.Choices.NONE)
+              ResultReader.of(table.computeResult()), 1, Decomposition.Choices.NONE, List.of())
           .tables()
           .isEmpty()) {
         decomposedCount++;

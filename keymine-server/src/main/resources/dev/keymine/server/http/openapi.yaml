@@ -987,7 +987,7 @@ components:
             keep_by: {type: [string, "null"], description: "The order whose first row in each group is kept, such as `updated_at desc, id`"}
             minority_only: {type: boolean, default: false, description: Omits the rows to keep}
             limit: {type: [integer, "null"], format: int64, minimum: 1}
-        max_error: {$ref: "#/components/schemas/ErrorLimit", description: "Makes the search approximate, with a default max_lhs of 3"}
+        max_error: {$ref: "#/components/schemas/ErrorLimit", description: "Makes the search approximate, with a default max_lhs of 3. Below the number of columns, that limit makes the job partial, with the reason max_lhs"}
         join:
           type: object
           description: Makes the job a join, whose left table is the job's snapshot
@@ -1450,7 +1450,7 @@ components:
               duplicate_row_count: {type: integer, format: int64}
         broken_dependencies:
           type: array
-          description: Dependencies that hold after removing at most 1% of the rows
+          description: A selection of up to 12 dependencies that hold after removing at most 1% of the rows; max_error finds all
           items:
             type: object
             additionalProperties: false

@@ -90,7 +90,7 @@ class WebPageTest extends WebTestBase {
     browser.selectValue("snapshot", "orders");
     browser.typeText("max_error", "1%");
     browser.clickLabel("Submit");
-    assertThat(browser.waitForText("after removing at most 12 rows")).contains("Rows to remove");
+    assertThat(browser.waitForText("after removing at most 12 rows")).contains("Rows to remove", "Partial result", "more than 3 LHS columns");
     browser.saveScreenshot("approximate");
   }
 
@@ -176,8 +176,6 @@ class WebPageTest extends WebTestBase {
     browser.clickLabel("New job");
     browser.selectValue("snapshot", "orders");
     browser.typeText("max_lhs", "1");
-    browser.replaceInResponses("\"state\": ?\"complete\"", "\"state\":\"partial\"");
-    browser.replaceInResponses("\"reason\": ?null", "\"reason\":\"timeout\"");
     browser.typeText("max_error", "2\n");
     assertThat(browser.waitForText("after removing at most 2 rows"))
         .contains("Partial result", "Levels checked\n0 to 1");

@@ -153,7 +153,11 @@ public final class RuleJob implements JobKind<RuleOutcome> {
       } catch (KeymineException e) {
         reason = PartialReason.fromFailure(e);
       }
-      return new RuleOutcome(reason, search.getReport(), session.statistics.getStatistics());
+      RuleReport.Approximate report = search.getReport();
+      if (reason == null && report.checkedLevel() < report.columnCount()) {
+        reason = PartialReason.MAX_LHS;
+      }
+      return new RuleOutcome(reason, report, session.statistics.getStatistics());
     }
     Supplier<RuleReport> work = planWork(session, task, specification);
     RuleReport report =

@@ -190,7 +190,10 @@ public final class HistoryChecker {
                       + " "
                       + Objects.toString(status.findString("reason"), ""))
                   .strip());
-          if (status.getString("state").equals("complete")) {
+          // An approximate search of this test always has a max_lhs.
+          if (status.getString("state").equals("complete")
+              || ("approximate".equals(status.findString("kind"))
+                  && "max_lhs".equals(status.findString("reason")))) {
             increment.accept(
                 "complete jobs of kind "
                     + status.findString("kind")

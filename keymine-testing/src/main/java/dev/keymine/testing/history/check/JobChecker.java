@@ -236,7 +236,7 @@ record JobChecker(
 
   /** No level can be checked while the only copy of a shard is on a worker that does not run. */
   private void checkShardsWereReachable(JobHistory job, SnapshotName snapshot, Event status) {
-    if (!status.showsState("complete")
+    if (!status.showsRequestedLevels()
         || status.response().hasValue("reused_job")
         || snapshot.isUploaded()) {
       return;

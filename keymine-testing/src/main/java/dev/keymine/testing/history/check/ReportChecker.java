@@ -123,10 +123,11 @@ final class ReportChecker {
   }
 
   private void checkApproximateItems(Event status) {
-    int level =
-        status.showsState("complete")
-            ? (int) options.getLong("max_lhs")
-            : ResultChecker.countSavedLevels(status) - 1;
+    int level = Math.min(columnNames.size(), ResultChecker.countSavedLevels(status) - 1);
+    if (status.showsRequestedLevels()) {
+      requireEqual(
+          Math.min(columnNames.size(), options.getLong("max_lhs")), (long) level, "the last level");
+    }
     requireEqual((long) level, result.response().getLong("checked_level"), "checked_level");
     requireEqual(
         reference

@@ -79,6 +79,12 @@ public record Event(
     return showsState("complete") || showsState("partial");
   }
 
+  /** Returns whether the job is complete, or has stopped only at its {@code max_lhs}. */
+  public boolean showsRequestedLevels() {
+    return showsState("complete")
+        || (showsState("partial") && "max_lhs".equals(response().findString("reason")));
+  }
+
   public boolean showsInterimResult() {
     return !response.getList("interim_levels").isEmpty();
   }
