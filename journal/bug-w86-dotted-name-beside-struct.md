@@ -32,3 +32,5 @@ The first replaces an expected failure that asked the stored schema alone, which
 
 **What remains.** A flat Iceberg column `a.c` that the largest file of such a snapshot lacks still counts as a field, unless the table has a name mapping.
 `StoredSchemaTest.refusesAStructNameThatWouldSelectAFlatIcebergColumnThatTheLargestFileLacks` is an expected failure; its control, with a column that the file has, passes.
+
+**Replaced in 0.5.0.** Every struct name is now refused on such a snapshot, without reading a file. The comparison with the largest shard could not decide a column that this shard lacks, and these snapshots are two releases old.

@@ -80,10 +80,6 @@ public final class AttemptRunner {
    *     EncodedTable#runOnOneEncoding}
    */
   public <T> T retryAttempt(Supplier<T> attempt) {
-    return retryAttempt(attempt, job.options.readsRowValues());
-  }
-
-  private <T> T retryAttempt(Supplier<T> attempt, boolean readsFiles) {
     AtomicBoolean lacksFile = new AtomicBoolean();
     try {
       return runWithBackoff(
@@ -92,7 +88,7 @@ public final class AttemptRunner {
             try {
               return attempt.get();
             } catch (ShardsUnreachableException e) {
-              lacksFile.set(readsFiles);
+              lacksFile.set(job.options.readsRowValues());
               throw e;
             }
           },
@@ -112,11 +108,6 @@ public final class AttemptRunner {
         job.statistics.clearUnreachableShards();
       }
     }
-  }
-
-  /** As {@link #retryAttempt}, for an attempt that reads a shard file in any kind of job. */
-  public <T> T retryFileRead(Supplier<T> attempt) {
-    return retryAttempt(attempt, /* readsFiles= */ true);
   }
 
   /**

@@ -4,8 +4,6 @@ import dev.keymine.api.PartialReason;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.driver.JobStatisticsCollector;
-import dev.keymine.engine.driver.LegacyStructs;
-import dev.keymine.engine.driver.ShapeCollector;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
@@ -108,7 +106,6 @@ final class LatticeSearch implements AutoCloseable {
   void run() {
     session.phases.startPhase("encode");
     session.attempts.awaitSplits();
-    LegacyStructs.checkStructNames(session);
     if (session.rowCount > 1) {
       session.table.runOnOneEncoding(() -> {
         runOnEncoding();
@@ -194,7 +191,7 @@ final class LatticeSearch implements AutoCloseable {
 
   private void runOnEncoding() {
     if (columnShapes.isEmpty() && session.listener.needsRanking()) {
-      columnShapes = ShapeCollector.collectShapes(session);
+      columnShapes = session.snapshot.columnShapes();
     }
     session.phases.startPhase("seed");
     session

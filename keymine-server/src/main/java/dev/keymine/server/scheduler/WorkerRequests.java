@@ -30,6 +30,7 @@ import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.StoredResult;
 import dev.keymine.server.state.TermLog;
+import dev.keymine.server.state.migration.ColumnShapeMigration;
 import dev.keymine.storage.spi.Snapshot;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -136,13 +137,19 @@ public final class WorkerRequests {
     JobSubmission submission = job.submission();
     checkProfiledKeys(submission);
     JobOptions options = submission.options();
-    Snapshot snapshot = state.getSnapshot(submission.snapshotName()).snapshot();
-    List<Snapshot> referenced =
-        submission.referencedSnapshots().stream()
-            .map(binding -> state.getSnapshot(binding.name(), binding.id()).snapshot())
+    ColumnShapeMigration.checkStructNames(
+        state.getSnapshot(submission.snapshotName()).snapshot(), options.listColumnNames());
+    JobTag tag =
+        new JobTag(job.getId(), request.driver().epoch(), submission.owner(), options.priority());
+    ColumnShapeMigration migration =
+        new ColumnShapeMigration(state, log, transport, directory::isAlive);
+    List<Snapshot> snapshots =
+        submission.listSnapshots().stream()
+            .map(binding -> migration.migrateSnapshot(tag, binding.name(), binding.id()))
             .toList();
+    Snapshot snapshot = snapshots.getFirst();
     return new JobSpecification(
-        new JobTag(job.getId(), request.driver().epoch(), submission.owner(), options.priority()),
+        tag,
         snapshot,
         PreviousSnapshots.addPreviousRowCount(submission)
             .addProfiledKeys(submission.profiledKeys()),
@@ -152,7 +159,7 @@ public final class WorkerRequests {
         job.getPlacement().memoryBytes(),
         PreviousSnapshots.listSnapshotIds(state, submission, snapshot),
         /* savesBaseline= */ true,
-        referenced);
+        List.copyOf(snapshots.subList(1, snapshots.size())));
   }
 
   /**

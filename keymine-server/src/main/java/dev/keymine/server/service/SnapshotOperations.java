@@ -31,6 +31,7 @@ import dev.keymine.server.state.SnapshotRecord;
 import dev.keymine.server.state.StateCodec;
 import dev.keymine.server.state.TermLog;
 import dev.keymine.server.state.WorkerRecord;
+import dev.keymine.server.state.migration.ColumnShapeMigration;
 import dev.keymine.storage.spi.Snapshot;
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's operations on snapshots that involve workers: create, delete and explain. */
@@ -136,6 +138,8 @@ final class SnapshotOperations {
     JobTag tag =
         new JobTag(
             "explain-" + Identifiers.generateId(), 1, caller.id(), JobOptions.Priority.NORMAL);
+    ColumnShapeMigration.checkStructNames(
+        view.snapshot(), Stream.concat(lhs.stream(), Stream.ofNullable(rhs)));
     ExplainItem request = new ExplainItem(tag, view.snapshot(), lhs, rhs, distinct);
     return explainLimit.runLimited(caller, () -> transport.call(selectWorker(view), request));
   }

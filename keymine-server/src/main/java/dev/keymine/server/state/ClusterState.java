@@ -228,6 +228,10 @@ public final class ClusterState implements ReplicatedState {
     return listSnapshotRecords().stream().map(SnapshotRecord::view).toList();
   }
 
+  public synchronized SnapshotRecord getSnapshotRecord(String name, String snapshotId) {
+    return snapshots.getRecord(name, snapshotId);
+  }
+
   public SnapshotView getSnapshot(String name) {
     return getSnapshot(name, null);
   }
@@ -461,6 +465,8 @@ public final class ClusterState implements ReplicatedState {
           snapshots.updateSnapshot(name, snapshotId, stored -> stored.withUploadWorkers(workerIds));
       case Command.ReleaseRestoredFile(var name, var snapshotId) ->
           snapshots.updateSnapshot(name, snapshotId, stored -> stored.withRestoredFile(null));
+      case Command.AddColumnShapes(var name, var snapshotId, var shapes) ->
+          snapshots.updateSnapshot(name, snapshotId, stored -> stored.withMigratedShapes(shapes));
       case Command.RecordRowAccess(var access) -> auditLog.addEntry(access);
       case Command.BeginRestore begin -> beginRestore(begin);
       case Command.RestoreSnapshot(var snapshot) -> snapshots.addSnapshot(snapshot);

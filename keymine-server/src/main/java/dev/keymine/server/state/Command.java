@@ -7,6 +7,7 @@ import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.lattice.ColumnShape;
 import dev.keymine.server.auth.SnapshotAccess;
 import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.protocol.WorkerRegistration;
@@ -125,6 +126,10 @@ public sealed interface Command {
 
   /** Completes a check that a release before 0.4.0 stored. A deleted job is skipped. */
   record AddBaseline(String jobId, RowCountBaseline baseline) implements Command {}
+
+  /** Completes a snapshot that a release before 0.4.0 stored. */
+  record AddColumnShapes(String name, String snapshotId, List<ColumnShape> shapes)
+      implements Command {}
 
   record FailJob(DriverId driver, String reason, String message, long timeMillis)
       implements Command {}

@@ -2,6 +2,7 @@ package dev.keymine.server.state;
 
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.api.snapshot.Upload;
+import dev.keymine.lattice.ColumnShape;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
@@ -14,15 +15,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestDigest of the creating request's owner, id and arguments, to recognize a retry
  * @param restoredFile the coordinators' copy of a restored upload, until enough workers have one
+ * @param migratedShapes read later for a snapshot of a release before 0.4.0. Its {@code view} stays
+ *     without shapes, which shows that it lacks the paths of its fields too
  */
 public record SnapshotRecord(
-    SnapshotView view, String requestDigest, @Nullable FileReference restoredFile) {
+    SnapshotView view,
+    String requestDigest,
+    @Nullable FileReference restoredFile,
+    @Nullable List<ColumnShape> migratedShapes) {
   public SnapshotRecord(SnapshotView view, String requestDigest) {
-    this(view, requestDigest, null);
+    this(view, requestDigest, null, null);
   }
 
   public SnapshotRecord withRestoredFile(@Nullable FileReference file) {
-    return new SnapshotRecord(view, requestDigest, file);
+    return new SnapshotRecord(view, requestDigest, file, migratedShapes);
   }
 
   public SnapshotRecord withUploadWorkers(List<String> workerIds) {
@@ -39,10 +45,16 @@ public record SnapshotRecord(
             view.createTimeMillis(),
             upload),
         requestDigest,
-        restoredFile);
+        restoredFile,
+        migratedShapes);
+  }
+
+  SnapshotRecord withMigratedShapes(List<ColumnShape> shapes) {
+    return new SnapshotRecord(view, requestDigest, restoredFile, shapes);
   }
 
   SnapshotRecord withReaders(List<String> readers) {
-    return new SnapshotRecord(view.withAccess(view.owner(), readers), requestDigest, restoredFile);
+    return new SnapshotRecord(
+        view.withAccess(view.owner(), readers), requestDigest, restoredFile, migratedShapes);
   }
 }

@@ -90,7 +90,8 @@ class WebPageTest extends WebTestBase {
     browser.selectValue("snapshot", "orders");
     browser.typeText("max_error", "1%");
     browser.clickLabel("Submit");
-    assertThat(browser.waitForText("after removing at most 12 rows")).contains("Rows to remove", "Partial result", "more than 3 LHS columns");
+    assertThat(browser.waitForText("after removing at most 12 rows"))
+        .contains("Rows to remove", "Partial result", "more than 3 LHS columns");
     browser.saveScreenshot("approximate");
   }
 

@@ -20,19 +20,7 @@ import java.nio.charset.StandardCharsets;
 public record ShardContent(String lookupKey, ScanShard.Result scan) {
   /** Returns a digest of the columns and of all options with which files are read. */
   public static String computeSchemaKey(TableSchema schema) {
-    Digest digest = new Digest().addSchema(schema);
-    // Earlier releases rebased legacy timestamps differently, so their codes must not mix with new
-    // ones.
-    if (schema.columns().stream()
-        .anyMatch(column -> column.type().toString().contains("timestamp"))) {
-      digest.addValues("legacy offsets");
-    }
-    // Release 0.3.0 encoded the first of several fields that a name mapping matches.
-    if (schema.columns().stream()
-        .anyMatch(column -> column.field() != null && column.field().paths().size() > 1)) {
-      digest.addValues("unique mapped names");
-    }
-    return digest.formatValue() + "/";
+    return new Digest().addSchema(schema).formatValue() + "/";
   }
 
   /** Returns a value that two shards with equal schema keys share only if they have equal rows. */

@@ -45,9 +45,9 @@ public final class BaselineStore {
 
   private static final int MAX_REPLY_BYTES = 4 << 20;
 
-  /** The hexadecimal snapshot id and signature hash, and the name, which older releases omit. */
+  /** The hexadecimal snapshot id and signature hash, and the name. */
   private static final Pattern FILE_NAME =
-      Pattern.compile("(?:\\p{XDigit}{2})+\\.\\p{XDigit}{8}(?:\\.[a-z0-9-]+)?");
+      Pattern.compile("(?:\\p{XDigit}{2})+\\.\\p{XDigit}{8}\\.[a-z0-9-]+");
 
   private final Path directory;
   private final long capacityBytes;

@@ -7,9 +7,7 @@ import dev.keymine.api.result.ForeignKeyReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.cluster.FileLocator;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.ShapeCollector;
 import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.engine.runtime.MemoryAccount;
@@ -199,8 +197,7 @@ public final class ForeignKeyFinder {
         || names.stream().noneMatch(name -> name.contains("."))) {
       return List.of();
     }
-    List<ColumnShape> shapes =
-        ShapeCollector.collectShapes(new ClusterSession(session, new FileLocator(List.of(table))));
+    List<ColumnShape> shapes = table.columnShapes();
     return IntStream.range(0, names.size())
         .mapToObj(i -> new ForeignKeyReport.StructField(names.get(i), shapes.get(i).fieldPath()))
         .filter(field -> !field.path().isEmpty())

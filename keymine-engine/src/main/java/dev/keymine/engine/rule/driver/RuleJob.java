@@ -18,7 +18,6 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.driver.JobDriver;
 import dev.keymine.engine.driver.JobKind;
-import dev.keymine.engine.driver.LegacyStructs;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobSpecification;
@@ -201,7 +200,6 @@ public final class RuleJob implements JobKind<RuleOutcome> {
         () -> {
           session.phases.startPhase("encode");
           session.attempts.awaitSplits();
-          LegacyStructs.checkStructNames(session);
           session.phases.startPhase(phase);
           result.set(session.table.runOnOneEncoding(work));
           session.phases.startPhase("");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DeleteFile;
-import dev.keymine.storage.spi.Digest;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
@@ -25,15 +24,6 @@ class ShardContentTest {
   @Test
   void distinguishesANullDefaultFromTheTextNull() {
     assertThat(computeSchemaKey(null)).isNotEqualTo(computeSchemaKey("null"));
-  }
-
-  @Test
-  void doesNotReuseTheCodesOfRelease030ForAFieldWithTwoMappedNames() {
-    StoredField field = new StoredField(1, List.of(List.of("a"), List.of("b")), null);
-    TableSchema schema =
-        TableSchema.ofFields(List.of(TableColumn.ofField("a", DataType.TEXT, field)));
-    assertThat(ShardContent.computeSchemaKey(schema))
-        .doesNotStartWith(new Digest().addSchema(schema).formatValue());
   }
 
   private static String computeSchemaKey(String defaultText) {
