@@ -58,3 +58,17 @@ A leader answers a heartbeat only if it has the worker's watermark, so replies n
 
 `RollbackTest` has one test for each case above, and replaces the expected failure of K18, which ran without workers. `RejoinGuardTest.keepsCommitOfSecondForcedRejoinWithLowerTerms`
 replaces that of L24.
+With the comparison disabled, the seven cases of `RollbackTest` that were run failed. The history test needed no change, since it loses only a minority of the disks: it found no
+violation with 278 jobs on three coordinators, nor with torn writes on one. Its mutant `old-disk-votes` is still caught, and the cluster now refuses requests after that loss.
+A trial with processes showed that `cluster start` waited for a rolled-back cluster without a message; it now prints the refusal.
+
+## Cost
+
+The time from the election to serving, from the logs of 3 coordinators and 3 workers on 4 cores, with the builds alternating:
+
+| | 0.4.0 | With watermarks |
+|---|---|---|
+| After a kill of the leader | 5, 3 and 5 ms | 55, 50 and 36 ms |
+| After a restart of all nodes | 22, 6 and 6 ms | 399, 312 and 518 ms |
+
+The election itself takes 1 to 2 s. The cost with hundreds of workers was not measured.

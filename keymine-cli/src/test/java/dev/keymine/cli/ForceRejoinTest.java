@@ -1,14 +1,38 @@
 package dev.keymine.cli;
 
+import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.cli.process.ExitStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ForceRejoinTest {
+  @Test
+  void resumesOnEmptiedCoordinators(@TempDir Path directory) throws IOException {
+    try (ClusterFixture fixture = ClusterFixture.start(directory)) {
+      for (int i = 0; i < 3; i++) {
+        fixture.killNode("coordinator-" + i);
+        FileUtils.deleteDirectory(directory.resolve("cluster/nodes/coordinator-" + i).toFile());
+      }
+      for (int i = 0; i < 3; i++) {
+        fixture.cluster().startNode("coordinator-" + i);
+      }
+      waitUntil(() -> fixture.runCommand("user", "list").error().contains("state is lost"));
+      assertThatThrownBy(fixture.cluster()::startNodes).hasMessageContaining("state is lost");
+
+      CommandResult result = fixture.runCommand("cluster", "force-rejoin", "--accept-data-loss");
+
+      result.assertSuccess();
+      assertThat(result.error()).contains("may be missing", "revoked users");
+      fixture.runCommand("user", "list").assertSuccess();
+    }
+  }
+
   @Test
   void namesTheMissingCoordinatorAndResumesWithoutIt(@TempDir Path directory) throws IOException {
     try (ClusterFixture fixture = ClusterFixture.start(directory);

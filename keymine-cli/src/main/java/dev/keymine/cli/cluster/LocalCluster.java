@@ -5,6 +5,7 @@ import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
 import dev.keymine.client.ClientConfig;
 import dev.keymine.client.RemoteSnapshots;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -179,7 +180,7 @@ public final class LocalCluster {
   public List<Node> listNodes() {
     Set<String> leaders = new HashSet<>();
     for (CoordinatorAddress coordinator : file.coordinators()) {
-      if (probeCoordinator(coordinator, "leader")) {
+      if (findHealth(coordinator).filter(health -> health.getBoolean("leader")).isPresent()) {
         leaders.add(coordinator.id());
       }
     }
@@ -263,7 +264,7 @@ public final class LocalCluster {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     for (CoordinatorAddress coordinator : file.coordinators()) {
       NodeProcess node = getNode(coordinator.id());
-      while (!probeCoordinator(coordinator, "ready")) {
+      while (findHealth(coordinator).filter(LocalCluster::isReady).isEmpty()) {
         checkProgress(node, node.findProcess().isPresent(), deadlineNanos);
       }
     }
@@ -297,14 +298,23 @@ public final class LocalCluster {
     Futures.sleep(POLL_INTERVAL);
   }
 
-  /** Returns a flag of the coordinator's {@code /health}, or false if it does not answer. */
-  private boolean probeCoordinator(CoordinatorAddress coordinator, String flag) {
+  /** Throws {@code CONFLICT} if the coordinator waits for an operator, and for no other node. */
+  private static boolean isReady(JsonObject health) {
+    String waitReason = health.findString("wait_reason");
+    if (waitReason != null && health.getStrings("waiting_for").isEmpty()) {
+      throw new KeymineException(ErrorCode.CONFLICT, waitReason);
+    }
+    return health.getBoolean("ready");
+  }
+
+  /** Returns the coordinator's {@code /health}, or nothing if it does not answer. */
+  private Optional<JsonObject> findHealth(CoordinatorAddress coordinator) {
     try {
-      return new ApiClient(ClientConfig.load(getClientConfigFile(), null), Duration.ZERO, _ -> {})
-          .fetchHealth(coordinator.getApiUrl(getSettings().tlsOnLoopback()))
-          .getBoolean(flag);
+      return Optional.of(
+          new ApiClient(ClientConfig.load(getClientConfigFile(), null), Duration.ZERO, _ -> {})
+              .fetchHealth(coordinator.getApiUrl(getSettings().tlsOnLoopback())));
     } catch (IOException e) {
-      return false;
+      return Optional.empty();
     }
   }
 }

@@ -515,7 +515,7 @@ paths:
   /api/v1/coordinators/force-rejoin:
     post:
       operationId: forceRejoin
-      summary: End the wait of rejoining coordinators (built-in admin); needs no leader, and can lose acknowledged changes
+      summary: End the wait of rejoining or rolled-back coordinators (built-in admin); needs no leader, and can lose acknowledged changes
       requestBody:
         required: true
         content:
