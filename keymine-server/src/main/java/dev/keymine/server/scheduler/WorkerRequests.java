@@ -142,7 +142,11 @@ public final class WorkerRequests {
     JobTag tag =
         new JobTag(job.getId(), request.driver().epoch(), submission.owner(), options.priority());
     ColumnShapeMigration migration =
-        new ColumnShapeMigration(state, log, transport, directory::isAlive);
+        new ColumnShapeMigration(
+            state,
+            log,
+            transport,
+            workerId -> directory.getLiveness(workerId) != WorkerDirectory.Liveness.DEAD);
     List<Snapshot> snapshots =
         submission.listSnapshots().stream()
             .map(binding -> migration.migrateSnapshot(tag, binding.name(), binding.id()))

@@ -14,16 +14,17 @@ import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Adds the column shapes to a snapshot of a release before 0.4.0, before its first job starts.
  *
- * @param isAlive whether the worker with an id is up
+ * @param mayBeAlive false for the id of a worker that is known to be down
  */
 public record ColumnShapeMigration(
-    ClusterState state, TermLog log, Transport transport, Predicate<String> isAlive) {
+    ClusterState state, TermLog log, Transport transport, Predicate<String> mayBeAlive) {
   /**
    * Throws {@code INVALID_INPUT} if one of {@code columnNames} is a struct of such a snapshot,
    * which does not record whether a column {@code a.b} is a field of {@code a}.
@@ -67,8 +68,8 @@ public record ColumnShapeMigration(
     DescribeColumns request =
         DescribeColumns.ofLargestShard(tag, snapshot.shards(), snapshot.schema()).orElseThrow();
     ErrorCode code = ErrorCode.STATE_LOST;
-    String cause = "no worker that has it is up";
-    for (String workerId : listHolderIds(snapshot, request.shard()).filter(isAlive).toList()) {
+    StringJoiner causes = new StringJoiner("; ").setEmptyValue("no worker that has it is up");
+    for (String workerId : listHolderIds(snapshot, request.shard()).filter(mayBeAlive).toList()) {
       try {
         return transport.call(workerId, request).shapes();
       } catch (KeymineException e) {
@@ -76,13 +77,13 @@ public record ColumnShapeMigration(
           throw e;
         }
         code = code == ErrorCode.UNAVAILABLE ? code : e.getCode();
-        cause = e.getMessage();
+        causes.add(workerId + ": " + e.getMessage());
       }
     }
     throw new KeymineException(
         code,
         "Snapshot '%s' is from a release before 0.4.0, so its first job must read shard %s: %s"
-            .formatted(snapshot.name(), request.shard().id(), cause));
+            .formatted(snapshot.name(), request.shard().id(), causes));
   }
 
   private Stream<String> listHolderIds(Snapshot snapshot, Shard shard) {
