@@ -79,6 +79,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void kernelHasNoInputOrOutput() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.keymine.kernel..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.io..", "java.net..", "java.nio.channels..", "java.nio.file..")
+        .check(CLASSES);
+  }
+
+  @Test
   void onlyOnePackageUsesRatis() {
     noClasses()
         .that()
