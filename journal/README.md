@@ -48,6 +48,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [accidental-items](accidental-items.md) | Telling real items from accidental ones |
 | | [rule-jobs](rule-jobs.md) | Checks, listings and approximate search |
 | | [listings](listings.md) | Listings at any size, conditions, and the previous snapshot |
+| | [column-types](column-types.md) | Declared types in place of guessed notations |
 | | [joins](joins.md) | Joins without common codes, and the ranking of foreign keys |
 | Cluster | [transport](transport.md) | Transport between nodes |
 | | [short-copies](short-copies.md) | A wrong answer from a miscompiled copy in the message codec |

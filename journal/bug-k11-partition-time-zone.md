@@ -1,5 +1,7 @@
 # K11: Delta timestamp partitions without an offset are read as UTC
 
+*Superseded by [declared column types](column-types.md), which close what remains open below.*
+
 A documented limit, from the review of the manual. **Open: the table does not have the information.**
 
 A writer in Europe/Berlin records the instant 09:00Z as the partition value `2026-03-01 10:00:00`. A writer in UTC records 10:00Z as the same text. Neither the `add` action nor the table's metadata has a zone,

@@ -1,5 +1,7 @@
 # W102: conditions ignored the zones of times in text
 
+*Superseded by [declared column types](column-types.md), which close what remains open below.*
+
 **Found by** an independent tester of the connectors.
 
 **How it showed.** `loaded >= '2027-01-07T10:00:00Z'` omitted `2027-01-07T08:00:00-05:00` in Parquet text and in a Delta string partition, so a broken rule passed.

@@ -1,5 +1,7 @@
 # W109: durations in further notations were ordered as text
 
+*Superseded by [declared column types](column-types.md), which close what remains open below.*
+
 **Found by** an independent tester of the fixes of [W98](bug-w98-times-of-day-compared-as-text.md) and [W101](bug-w101-durations-compared-as-text.md).
 
 **How it showed.** `> '9000:00:00'` omitted `10000:00:00`, `> '12:00:00'` omitted Slurm's `1-02:00:00`, and `< '-01:00'` omitted `-02:00`, so a broken rule passed.

@@ -1,5 +1,7 @@
 # W11: `--keep-by` ordered some times as bytes
 
+*Superseded by [declared column types](column-types.md), which close what remains open below.*
+
 **Found by** an independent tester of rules and listings.
 
 **How it showed.** `violations --keep-by 'updated_at desc' --minority-only` listed the newer row for removal if a CSV had

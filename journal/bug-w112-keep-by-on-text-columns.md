@@ -1,5 +1,7 @@
 # W112: `--keep-by` ordered the times of a declared text column as bytes
 
+*Superseded by [declared column types](column-types.md), which close what remains open below.*
+
 **Found by** an independent tester of the connectors, as a lead from the code, and then reproduced on Parquet.
 
 **How it showed.** `--keep-by 'ts desc'` kept `2027-01-07T11:00:00Z`, and marked the later `2027-01-07T08:00:00-05:00` for removal. `9/30/2027` likewise beat `10/1/2027`.

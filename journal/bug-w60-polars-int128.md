@@ -1,5 +1,7 @@
 # W60: 128-bit integers of Polars were compared as bytes
 
+*Superseded by [declared column types](column-types.md), which close what remains open below.*
+
 **Found by** an independent tester of the clients. `polars.read_csv` infers that type for ids of 20 digits.
 
 **How it showed.** `keep_by="version desc"` kept 255 and marked 256 for removal, and a join with `Int64` had no rows.

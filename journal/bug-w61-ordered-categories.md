@@ -1,5 +1,7 @@
 # W61: ordered categories were ordered by their text
 
+*Superseded by [declared column types](column-types.md), which close what remains open below.*
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** With the order `ordered`, `shipped`, `delivered`, `keep_by="status desc"` marked `delivered` for removal, and a broken rule passed under `status >= 'shipped'`. A `polars.Enum` behaved alike.

@@ -1,5 +1,7 @@
 # W70: `keep_by` still ordered some categories by their text
 
+*Superseded by [declared column types](column-types.md), which close what remains open below.*
+
 **Found by** an independent tester of the fix for W61. `keep_by="status desc"` kept `shipped`, and marked `delivered` for removal.
 
 | Table | Cause | Fix |

@@ -1,5 +1,7 @@
 # W87: dates in two notations were compared as text
 
+*Superseded by [declared column types](column-types.md), which close what remains open below.*
+
 **Found by** an independent tester of the connectors.
 
 **How it showed.** `--where "dt >= 2027-01-07"` selected `dt=20270105`. On ISO dates in CSV, `--rule-where "day >= '2027/01/10'"` selected no row.

@@ -58,8 +58,10 @@ def test_compares_the_128_bit_integers_of_a_polars_file_as_numbers(
         "unsigned": polars.Series([2**128 - 1, 256], dtype=polars.UInt128),
     }
     polars.DataFrame(columns).write_parquet(path)
-    rows = client.violations(path, ["id"], where="signed <= 256 and unsigned > 0").fetch_rows(9)
-    assert rows[0].values == {"id": "1", "signed": str(-(2**127)), "unsigned": str(2**128 - 1)}
+    listing = tmp_path / "listing.parquet"
+    client.violations(path, ["id"], where="signed <= 256 and unsigned > 0").save_parquet(listing)
+    row = pyarrow.parquet.read_table(listing).to_pylist()[0]
+    assert (row["signed"], row["unsigned"]) == (str(-(2**127)), str(2**128 - 1))
     other = pyarrow.table({"version": [256]})
     assert client.join(path, other, ["unsigned"], ["version"]).result_row_count == 1
 

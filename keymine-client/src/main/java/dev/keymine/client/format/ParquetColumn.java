@@ -46,7 +46,9 @@ record ParquetColumn(
       case FLOAT ->
           ofNumber(PrimitiveTypeName.FLOAT, null, bits -> Float.intBitsToFloat((int) bits));
       case DOUBLE -> ofNumber(PrimitiveTypeName.DOUBLE, null, Double::longBitsToDouble);
-      case DECIMAL -> ofDecimal(type);
+      // DuckDB misreads a decimal of over 38 digits.
+      case DECIMAL ->
+          type.equals(DataType.WIDE_INTEGER) ? ofFormattedText(type, traits) : ofDecimal(type);
       case DATE -> ofInteger(LogicalTypeAnnotation.dateType());
       case TIME, TIME_UTC -> {
         LogicalTypeAnnotation time =
@@ -73,11 +75,14 @@ record ParquetColumn(
               createFixedType(UUID_BYTES, LogicalTypeAnnotation.uuidType()),
               Binary::fromConstantByteArray);
       // The writer would label an interval with the logical type of a column of NULLs.
-      case INTERVAL ->
-          new ParquetColumn(
-              ofType(DataType.TEXT, traits).type,
-              value -> Binary.fromString(RawValues.formatValue(type, value)));
+      case INTERVAL -> ofFormattedText(type, traits);
     };
+  }
+
+  private static ParquetColumn ofFormattedText(DataType type, ViolationFile.Traits traits) {
+    return new ParquetColumn(
+        ofType(DataType.TEXT, traits).type,
+        value -> Binary.fromString(RawValues.formatValue(type, value)));
   }
 
   /** {@code signedWidth} is twice the width of an unsigned integer. */

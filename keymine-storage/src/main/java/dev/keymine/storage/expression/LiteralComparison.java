@@ -180,6 +180,10 @@ public final class LiteralComparison {
       if (Arrays.equals(value, bound)) {
         return 0;
       }
+      if (value.length == 0 || Character.isLetter(value[0])) {
+        // Most codes and names end here, without a string.
+        return UNEQUAL;
+      }
       String text = ComparedColumn.decodeText(value);
       PlainValue time = PlainValue.parseTime(text);
       if ((time != null && (mayBeDate || time.domain().addZone() == ValueDomain.TIME_UTC))

@@ -1,2 +1,2 @@
-/** Conditions and orderings that users write, and their evaluation on values. */
+/** Conditions, orderings and column types that users write, and their evaluation on values. */
 package dev.keymine.storage.expression;

@@ -37,7 +37,6 @@ record ArrowField(
   private static final int DIGITS_PER_UNIT = 3;
 
   private static final int WIDE_INTEGER_BITS = 128;
-  private static final int WIDE_INTEGER_DIGITS = 39;
 
   /** The kinds of 128-bit integers. */
   enum WideInteger {
@@ -53,7 +52,7 @@ record ArrowField(
     return wideInteger != null
             && storedType.kind() == DataType.Kind.BINARY
             && column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY
-        ? new DataType(DataType.Kind.DECIMAL, WIDE_INTEGER_DIGITS, 0)
+        ? DataType.WIDE_INTEGER
         : storedType;
   }
 

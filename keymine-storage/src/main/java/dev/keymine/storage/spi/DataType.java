@@ -22,6 +22,10 @@ public record DataType(Kind kind, int precision, int scale, boolean keepsSignedZ
   public static final DataType TEXT = of(Kind.TEXT);
   public static final DataType INT64 = of(Kind.INT64);
   public static final DataType DOUBLE = of(Kind.DOUBLE);
+
+  /** The smallest decimal that holds every signed or unsigned 128-bit integer. */
+  public static final DataType WIDE_INTEGER = new DataType(Kind.DECIMAL, 39, 0);
+
   public static final DataType NESTED = of(Kind.NESTED);
   public static final DataType MIXED = of(Kind.MIXED);
 
