@@ -4,7 +4,9 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.csv.stream.ChecksumInputStream;
 import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.parquet.ParquetSchemas;
 import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
@@ -35,6 +37,63 @@ public final class ShardChecksums {
       }
     }
     return checksum;
+  }
+
+  /**
+   * Call it when a reader refuses a shard of a snapshot, which usually means that the file has
+   * changed. Throws {@code INVALID_INPUT} if it has not, and is refused again: the snapshot is then
+   * from a release that accepted the file, and no other copy would help.
+   */
+  public static void checkNotOutdated(
+      Storage storage, ShardFile shard, TableSchema schema, String storedChecksum) {
+    boolean isUnchanged = false;
+    try {
+      // Each request for an object names its ETag.
+      isUnchanged =
+          FileReference.isS3Path(shard.getPath())
+              || storedChecksum.startsWith(computeContentChecksum(storage, shard, schema.format()));
+      if (isUnchanged) {
+        try (ShardReader reader =
+            ShardReaders.openShard(storage, shard, schema, SplitSizing.DEFAULT)) {
+          // Parquet is refused by its footer, and a damaged page is no such refusal.
+          while (schema.format() == TableSchema.Format.CSV && parseSplit(reader)) {
+            yieldCarrier();
+          }
+        }
+      }
+    } catch (KeymineException e) {
+      if (e.getCode() == ErrorCode.CANCELLED) {
+        throw e;
+      }
+      if (isUnchanged && e.getCode() == ErrorCode.INVALID_INPUT) {
+        throw new KeymineException(
+            ErrorCode.INVALID_INPUT,
+            "Create the snapshot again; its files are unchanged, but this release refuses one: "
+                + e.getMessage(),
+            e);
+      }
+    }
+  }
+
+  private static boolean parseSplit(ShardReader reader) {
+    ShardReader.Split split = reader.readSplit();
+    if (split != null) {
+      split.parse(_ -> {});
+    }
+    return split != null;
+  }
+
+  /** Returns the start of a local shard's checksum, which omits partition values and deletes. */
+  private static String computeContentChecksum(
+      Storage storage, ShardFile shard, TableSchema.Format format) {
+    DataFile file = storage.openFile(shard);
+    return format == TableSchema.Format.CSV
+        ? computeFileChecksum(file)
+        : computeChecksum(
+            storage,
+            ShardFile.ofWholeFile(shard.file(), null)
+                .withRange(shard.startOffset(), shard.endOffset()),
+            ParquetSchemas.readSchema(file));
   }
 
   /** Reads the rest of the file of {@code reader} without decoding it, and returns its checksum. */

@@ -84,7 +84,7 @@ class SchemaUnionTest {
                     new TableColumn("id", DataType.TEXT, null),
                     new TableColumn("owner", DataType.TEXT, null, TableColumn.Origin.SOME_FILES),
                     new TableColumn("Owner", DataType.TEXT, null, TableColumn.Origin.SOME_FILES)));
-    assertThatThrownBy(() -> readLines(stored)).hasMessageContaining("create it again");
+    assertThatThrownBy(() -> readLines(stored)).hasMessageContaining("differ only in case");
   }
 
   @ParameterizedTest

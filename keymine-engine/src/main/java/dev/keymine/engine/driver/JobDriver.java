@@ -30,6 +30,10 @@ public final class JobDriver {
     ClusterSession session = new ClusterSession(context, job, kind.waitsForShards());
     boolean hasResult = false;
     try {
+      LegacyDeltaSchemas.checkSnapshot(session, specification.snapshot());
+      specification
+          .referencedSnapshots()
+          .forEach(snapshot -> LegacyDeltaSchemas.checkSnapshot(session, snapshot));
       R result = kind.computeResult(session, specification);
       hasResult = true;
       return result;

@@ -87,8 +87,7 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
         throw createChangedError(null);
       }
     } catch (KeymineException e) {
-      // The scanned columns were well-formed when the snapshot was created.
-      throw e.getCode() == ErrorCode.INVALID_INPUT ? createChangedError(e) : e;
+      throw translateFailure(storage, e);
     }
     if (rowCount < endRowIndex) {
       throw new KeymineException(
@@ -113,7 +112,7 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
       }
       return result;
     } catch (KeymineException e) {
-      throw e.getCode() == ErrorCode.INVALID_INPUT ? createChangedError(e) : e;
+      throw translateFailure(storage, e);
     }
   }
 
@@ -153,7 +152,7 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
         throw createChangedError(null);
       }
     } catch (KeymineException e) {
-      throw e.getCode() == ErrorCode.INVALID_INPUT ? createChangedError(e) : e;
+      throw translateFailure(storage, e);
     }
   }
 
@@ -187,6 +186,15 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
       splitEnd.completeExceptionally(e);
       throw e;
     }
+  }
+
+  /** The scanned columns were well-formed when the snapshot was created. */
+  private KeymineException translateFailure(Storage storage, KeymineException failure) {
+    if (failure.getCode() != ErrorCode.INVALID_INPUT) {
+      return failure;
+    }
+    ShardChecksums.checkNotOutdated(storage, file, schema, checksum);
+    return createChangedError(failure);
   }
 
   private KeymineException createChangedError(@Nullable Throwable cause) {

@@ -90,7 +90,7 @@ public final class ColumnNames {
       boolean isRead = alike.stream().anyMatch(column -> column.unsupportedReason() == null);
       if (!stored.containsAll(commonNames) || (commonNames.isEmpty() && isRead)) {
         throw new IllegalArgumentException(
-            "the table has the columns '%s', whose names differ only in case, and this file's '%s' could be any of them; rename them or, for a snapshot of release 0.4.0 or earlier, create it again"
+            "the table has the columns '%s', whose names differ only in case, and this file's '%s' could be any of them; rename one of them"
                 .formatted(String.join("' and '", spellings), stored.getFirst()));
       }
     }

@@ -76,21 +76,9 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
     }
   }
 
-  /** Refuses a file that shows that release 0.4.0 may have misread its Delta table's schema. */
-  private static void checkOutdatedField(
-      ParquetFooter footer, TableColumn column, ParquetFooter.@Nullable Field stored) {
-    if (stored != null) {
-      checkCollation(stored, column);
-    } else if (!footer.hasFieldIds()
-        && ParquetFooter.listNames(footer.fields()).contains(column.name())) {
-      throw createOutdatedError(column.name(), "may be stored without column mapping");
-    }
-  }
-
   private static IllegalArgumentException createOutdatedError(String name, String property) {
     return new IllegalArgumentException(
-        "column '%s' %s, which the snapshot does not record; create the snapshot again"
-            .formatted(name, property));
+        "column '%s' %s, which the snapshot does not record".formatted(name, property));
   }
 
   private static ColumnBinding bindField(
@@ -109,8 +97,8 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
     }
     ParquetFooter.Field stored =
         byPosition ? footer.findFieldByPosition(column, field.id()) : footer.findField(field);
-    if (!field.honorsFeatures() && field.paths().size() == 1) {
-      checkOutdatedField(footer, column, stored);
+    if (stored != null && !field.honorsFeatures()) {
+      checkCollation(stored, column);
     }
     return stored == null
         ? new ColumnBinding(null, ColumnConstant.parseText(column.type(), field.defaultText()))

@@ -206,20 +206,18 @@ class DeltaTableTest {
         .hasMessageContaining("--where cannot compare 'v'");
   }
 
-  @ParameterizedTest
-  @CsvSource({"c2,column mapping", "v,collation"})
-  void refusesAStoredSchemaThatAFileContradicts(String storedName, String expectedCause)
-      throws Exception {
+  @Test
+  void refusesAStoredSchemaThatLacksTheCollationOfAFile() throws Exception {
     Path file = directory.resolve("a");
     TestTables.writeParquet(
         file,
         "SELECT 'x' v",
         ", KV_METADATA {'org.apache.spark.sql.parquet.row.metadata': '{\"fields\":[{\"name\":\"v\",\"metadata\":{\"__COLLATIONS\":{\"v\":\"icu.de\"}}}]}'}");
-    StoredField field = new StoredField(-1, List.of(List.of(storedName)), null, false, 0, false);
+    StoredField field = new StoredField(-1, List.of(List.of("v")), null, false, 0, false);
     TableSchema schema =
         TableSchema.ofFields(List.of(TableColumn.ofField("v", DataType.TEXT, field)));
     assertThatThrownBy(() -> TestTables.readRows(file, schema))
-        .hasMessageContainingAll(expectedCause, "create the snapshot again");
+        .hasMessageContainingAll("collation", "the snapshot does not record");
   }
 
   @Test

@@ -54,7 +54,7 @@ class ParquetFooterTest {
     TableSchema stored = TestTables.inferSchema(file);
     writeSparkFile(VARIANT + " a", "{'name':'a','type':'variant'}");
     assertThatThrownBy(() -> TestTables.readRows(file, stored))
-        .hasMessageContainingAll("'a' is a variant", "create the snapshot again");
+        .hasMessageContainingAll("'a' is a variant", "the snapshot does not record");
   }
 
   @ParameterizedTest
@@ -92,7 +92,7 @@ class ParquetFooterTest {
     TableSchema stored = TestTables.inferSchema(writeCollatedFile("spark.UTF8_BINARY"));
     Path file = writeCollatedFile("spark.UTF8_LCASE");
     assertThatThrownBy(() -> TestTables.readRows(file, stored))
-        .hasMessageContainingAll("spark.UTF8_LCASE", "create the snapshot again");
+        .hasMessageContainingAll("spark.UTF8_LCASE", "the snapshot does not record");
   }
 
   @ParameterizedTest

@@ -16,6 +16,7 @@ import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.storage.ShardChecksums;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.file.Checksum;
 import dev.keymine.storage.spi.Shard;
@@ -233,6 +234,9 @@ public final class StagingArea implements AutoCloseable {
     try {
       entry = stageFile(request.tag(), context.getStorage(), file, schema, request.columnIndexes());
     } catch (KeymineException e) {
+      if (e.getCode() == ErrorCode.INVALID_INPUT) {
+        ShardChecksums.checkNotOutdated(context.getStorage(), file, schema, shard.checksum());
+      }
       throw switch (e.getCode()) {
         case INVALID_INPUT, LIMIT_EXCEEDED, NOT_FOUND, PERMISSION_DENIED ->
             new KeymineException(ErrorCode.SHARD_UNAVAILABLE, path + " has changed: " + e, e);
