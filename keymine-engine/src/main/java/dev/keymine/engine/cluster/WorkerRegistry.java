@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,13 +208,18 @@ public final class WorkerRegistry {
     return members;
   }
 
-  /** Returns the smallest memory pool of any worker. */
-  public long getMinMemoryBytes() {
-    long bytes = localWorker == null ? Long.MAX_VALUE : localWorker.memoryBytes();
-    for (WorkerCapacity worker : members) {
-      bytes = Math.min(bytes, worker.memoryBytes());
-    }
-    return bytes;
+  /** Returns the smallest budget of the members and the local worker. */
+  public MemoryBudget getMinMemoryBudget() {
+    MemoryBudget budget = MemoryBudget.ofSmallest(members);
+    return localWorker != null && localWorker.memoryBytes() < budget.totalBytes()
+        ? MemoryBudget.of(localWorker)
+        : budget;
+  }
+
+  /** Returns the budget of each worker that is reachable now, by id. */
+  public Map<String, MemoryBudget> getMemoryBudgets() {
+    return listReachableWorkers().stream()
+        .collect(Collectors.toMap(WorkerCapacity::workerId, MemoryBudget::of));
   }
 
   /** Returns the largest thread count of any member. */

@@ -3,6 +3,7 @@ package dev.keymine.engine.cover;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.FailureClassifier;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.lattice.ColumnSet;
@@ -40,11 +41,6 @@ public final class CoverCompactor {
   /** During the search, a range is this multiple of {@code maxUnpackedSetCount}: a few seconds. */
   private static final int RANGE_FACTOR = 4;
 
-  /** A range takes at most this fraction of a worker's pool, beside waves and without them. */
-  private static final int SEARCH_POOL_DIVISOR = 16;
-
-  private static final int FINAL_POOL_DIVISOR = 4;
-
   /** About ten times what a worker of four idle cores needs. */
   private static final Duration TIMEOUT_PER_WORD = Duration.ofNanos(5000);
 
@@ -69,7 +65,7 @@ public final class CoverCompactor {
     long rangeSize =
         Math.min(
             (long) RANGE_FACTOR * session.config.maxUnpackedSetCount(),
-            countFittingSets(SEARCH_POOL_DIVISOR));
+            countFittingSets(Use.COMPACTION_DURING_SEARCH));
     compactGroups(CoverCompactor::hasGrown, rangeSize);
   }
 
@@ -83,7 +79,7 @@ public final class CoverCompactor {
       for (CompletableFuture<Boolean> end : List.copyOf(compactionEnds.values())) {
         Futures.await(end.copy());
       }
-      compactGroups(runs -> !isFinal(runs), countFittingSets(FINAL_POOL_DIVISOR));
+      compactGroups(runs -> !isFinal(runs), countFittingSets(Use.FINAL_COMPACTION));
     }
   }
 
@@ -94,10 +90,10 @@ public final class CoverCompactor {
         listWorkerIds());
   }
 
-  private long countFittingSets(int poolDivisor) {
+  private long countFittingSets(Use use) {
     return Math.ceilDiv(
-        session.workers.getMinMemoryBytes(),
-        (long) poolDivisor * CompactSets.BYTES_PER_SET_WORD * wordCount);
+        session.workers.getMinMemoryBudget().getBytes(use),
+        (long) CompactSets.BYTES_PER_SET_WORD * wordCount);
   }
 
   private static boolean hasGrown(List<Run> runs) {

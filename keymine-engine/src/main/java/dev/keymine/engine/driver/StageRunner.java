@@ -192,7 +192,9 @@ public final class StageRunner {
    */
   public List<String> planRelays(int reducerCount) {
     int peerCount = Math.max(placement.getSplitsByWorker().size(), reducerCount);
-    if (!job.engineConfig.routing().usesRelays(peerCount, workers.getMinMemoryBytes())) {
+    if (!job.engineConfig
+        .routing()
+        .usesRelays(peerCount, workers.getMinMemoryBudget().totalBytes())) {
       return List.of();
     }
     job.statistics.addCount("relayed_waves", 1);

@@ -3,6 +3,8 @@ package dev.keymine.engine.result;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.ScratchFile;
 import dev.keymine.lattice.ColumnSet;
@@ -21,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a result's blocks: the first in memory, and the rest in a scratch file. Thread-safe. */
 final class BlockSpool {
-  /** Blocks stay in memory up to this fraction of the size of the worker's memory pool. */
-  private static final int RESIDENT_DIVISOR = 128;
 
   /** The heap for the entry of a block, apart from the words of its two column sets. */
   private static final int BYTES_PER_ENTRY = 320;
@@ -58,7 +58,7 @@ final class BlockSpool {
     for (EncodedBlock block : blocks) {
       blockBytes += block.bytes().length;
       entryBytes += BYTES_PER_ENTRY + 2L * Long.BYTES * region.required().words().length;
-      boolean resident = blockBytes <= config.memoryBytes() / RESIDENT_DIVISOR;
+      boolean resident = blockBytes <= MemoryBudget.of(config).getBytes(Use.RESIDENT_RESULT);
       regionEntries.add(resident ? new Entry(block, block::bytes) : writeBlock(block));
     }
     if (!blocks.isEmpty()) {
@@ -92,7 +92,8 @@ final class BlockSpool {
 
   @GuardedBy("this")
   private void checkLimits() {
-    long maxEntryBytes = Math.clamp(config.memoryBytes() / 4, 1 << 20, MAX_ENTRY_BYTES);
+    long maxEntryBytes =
+        Math.clamp(MemoryBudget.of(config).getBytes(Use.RESULT_INDEX), 1 << 20, MAX_ENTRY_BYTES);
     if (entryBytes > maxEntryBytes) {
       throw new KeymineException(
           ErrorCode.MEMORY_EXHAUSTED,

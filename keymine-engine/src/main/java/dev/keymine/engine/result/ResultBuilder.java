@@ -137,7 +137,7 @@ public final class ResultBuilder {
 
   /** Returns how many items of one word a region may have. */
   private static long countRegionWords(ClusterSession session) {
-    long poolBytes = session.workers.getMinMemoryBytes();
+    long poolBytes = session.workers.getMinMemoryBudget().totalBytes();
     long count = (long) (POOL_SHARE_PER_REGION * poolBytes / LoadedCover.BYTES_PER_ITEM_WORD);
     int workerCount = Math.min(MAX_WORKER_COUNT, session.workers.listReachableIds().size());
     return workerCount <= 1

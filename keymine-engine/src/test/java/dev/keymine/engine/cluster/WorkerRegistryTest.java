@@ -9,6 +9,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.WorkerCapacity;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -78,6 +79,30 @@ class WorkerRegistryTest {
     workers.excludeReducer("w1");
 
     assertThat(workers.listReducerIds()).containsExactly("w0");
+  }
+
+  @Test
+  void hasBudgetOfJoinedWorkerAtOnce() {
+    membership.add(W2);
+
+    assertThat(workers.getMemoryBudgets())
+        .isEqualTo(
+            Map.of(
+                "w0",
+                new MemoryBudget(400),
+                "w1",
+                new MemoryBudget(100),
+                "w2",
+                new MemoryBudget(900)));
+  }
+
+  @Test
+  void updatesSmallestBudgetOnRefresh() {
+    assertThat(workers.getMinMemoryBudget()).isEqualTo(MemoryBudget.of(W0));
+
+    workers.refreshMembers();
+
+    assertThat(workers.getMinMemoryBudget()).isEqualTo(MemoryBudget.of(W1));
   }
 
   @Test

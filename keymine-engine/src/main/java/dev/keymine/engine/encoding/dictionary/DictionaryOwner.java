@@ -5,6 +5,8 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Memory;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
@@ -141,7 +143,8 @@ public final class DictionaryOwner {
     long maxBytes =
         isFromEarlierRun(version)
             ? Long.MAX_VALUE
-            : Math.min(pool.getCapacityBytes() / 32, MAX_TEMPLATE_TABLE_BYTES);
+            : Math.min(
+                MemoryBudget.of(pool).getBytes(Use.TEMPLATE_TABLE), MAX_TEMPLATE_TABLE_BYTES);
     return templatesByVersion.computeIfAbsent(
         version, _ -> new TemplateTable(hasher, maxBytes, templateMemory::reserve));
   }

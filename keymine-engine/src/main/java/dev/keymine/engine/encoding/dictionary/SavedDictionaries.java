@@ -3,6 +3,8 @@ package dev.keymine.engine.encoding.dictionary;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.AdoptDictionaries;
@@ -49,8 +51,6 @@ public final class SavedDictionaries implements AutoCloseable {
   /** The path and the set entries for each snapshot that uses a file. */
   private static final int HEAP_BYTES_PER_LINK = 384;
 
-  private static final int HEAP_DIVISOR = 16;
-
   private final BlockCache blockCache;
   private final long maxHeapBytes;
   private final BackgroundWriter writer = new BackgroundWriter();
@@ -94,7 +94,7 @@ public final class SavedDictionaries implements AutoCloseable {
   }
 
   public SavedDictionaries(BlockCache blockCache) {
-    this(blockCache, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+    this(blockCache, MemoryBudget.ofHeap().getBytes(Use.SAVED_DICTIONARY_INDEX));
   }
 
   SavedDictionaries(BlockCache blockCache, long maxHeapBytes) {

@@ -1,5 +1,7 @@
 package dev.keymine.engine.encoding.run;
 
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.dictionary.DictionaryTable;
@@ -70,14 +72,14 @@ public final class DictionaryPlanner {
   /** The partitions of a pass that one owner has saved. */
   record SavedPass(DictionaryPass pass, int ownerIndex, SavedDictionary dictionary) {}
 
-  public DictionaryPlanner(int workerCount, long workerMemoryBytes, OwnerBalancer balancer) {
+  public DictionaryPlanner(int workerCount, MemoryBudget budget, OwnerBalancer balancer) {
     this.workerCount = workerCount;
     this.balancer = balancer;
-    budgetBytes = getBudgetBytes(workerMemoryBytes);
+    budgetBytes = getBudgetBytes(budget);
   }
 
-  static long getBudgetBytes(long workerMemoryBytes) {
-    return Math.max(1, workerMemoryBytes / 3);
+  static long getBudgetBytes(MemoryBudget budget) {
+    return Math.max(1, budget.getBytes(Use.DICTIONARIES));
   }
 
   /** Returns the most memory that each owner needs for one of {@code passes}. */

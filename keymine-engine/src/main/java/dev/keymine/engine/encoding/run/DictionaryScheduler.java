@@ -1,6 +1,7 @@
 package dev.keymine.engine.encoding.run;
 
 import dev.keymine.common.Futures;
+import dev.keymine.engine.cluster.MemoryBudget;
 import dev.keymine.engine.encoding.dictionary.DictionaryTable;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
@@ -65,9 +66,9 @@ public final class DictionaryScheduler {
     }
   }
 
-  public DictionaryScheduler(int ownerCount, long workerMemoryBytes) {
+  public DictionaryScheduler(int ownerCount, MemoryBudget budget) {
     this.ownerCount = ownerCount;
-    budgetBytes = DictionaryPlanner.getBudgetBytes(workerMemoryBytes);
+    budgetBytes = DictionaryPlanner.getBudgetBytes(budget);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding.run;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.MemoryBudget;
 import dev.keymine.engine.cluster.ShardsUnreachableException;
 import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
@@ -88,10 +89,10 @@ final class EncodingRun {
     List<WorkerCapacity> owners = selectOwners(snapshot, inventory);
     participants =
         new RunParticipants(router, tag, WorkerCapacity.listIds(owners), inventory.listHolders());
-    long minMemoryBytes = owners.stream().mapToLong(WorkerCapacity::memoryBytes).min().orElse(0);
+    MemoryBudget budget = MemoryBudget.ofSmallest(owners);
     balancer = new OwnerBalancer(owners.size());
-    planner = new DictionaryPlanner(owners.size(), minMemoryBytes, balancer);
-    scheduler = new DictionaryScheduler(owners.size(), minMemoryBytes);
+    planner = new DictionaryPlanner(owners.size(), budget, balancer);
+    scheduler = new DictionaryScheduler(owners.size(), budget);
     summaries = new ColumnSummary[snapshot.schema().columns().size()];
     byteCounts = new long[summaries.length][HuffmanCode.SYMBOL_COUNT];
   }
@@ -118,7 +119,7 @@ final class EncodingRun {
           || missingBytes > 0
           || selected.isEmpty()) {
         selected.add(worker);
-        missingBytes -= DictionaryPlanner.getBudgetBytes(worker.memoryBytes());
+        missingBytes -= DictionaryPlanner.getBudgetBytes(MemoryBudget.of(worker));
       }
     }
     return selected;

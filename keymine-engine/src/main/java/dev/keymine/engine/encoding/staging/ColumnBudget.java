@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding.staging;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.MemoryBudget;
 import dev.keymine.engine.runtime.MemoryPool;
 
 /**
@@ -15,7 +16,7 @@ public final class ColumnBudget {
 
   /** What a worker can stage at a time. */
   public static final int MAX_COLUMN_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_COLUMN, 0, Integer.MAX_VALUE);
+      Math.clamp(MemoryBudget.ofHeap().totalBytes() / HEAP_BYTES_PER_COLUMN, 0, Integer.MAX_VALUE);
 
   /** A shard's own objects take as much heap as those of several columns. */
   private static final int MIN_COLUMNS_PER_SHARD = 3;
@@ -27,7 +28,7 @@ public final class ColumnBudget {
    * Bounds the staged shards, their tables and the index of the encoded files together. The count
    * of those files depends on the values, so {@link #MAX_COLUMN_COUNT} cannot bound it.
    */
-  static final long MAX_OBJECT_BYTES = computeMaxObjectBytes(Runtime.getRuntime().maxMemory());
+  static final long MAX_OBJECT_BYTES = computeMaxObjectBytes(MemoryBudget.ofHeap().totalBytes());
 
   /**
    * Bounds those objects and the pool's reservations together. With {@link #BASE_HEAP_BYTES}, it is

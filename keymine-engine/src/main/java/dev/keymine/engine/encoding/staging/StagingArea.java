@@ -5,6 +5,8 @@ import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Memory;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReservationStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReserveColumns;
@@ -513,7 +515,7 @@ public final class StagingArea implements AutoCloseable {
   private Entry scanFile(
       JobTag tag, Storage storage, ShardFile file, TableSchema schema, int[] columnIndexes) {
     Compute compute = context.getCompute(tag);
-    long tableBudgetBytes = context.memory().getCapacityBytes() / 8;
+    long tableBudgetBytes = MemoryBudget.of(context.memory()).getBytes(Use.STAGING_TABLES);
     BlockStore store = blockCache.createScratchStore();
     MemoryAccount tableAccount = new MemoryAccount(tableMemory);
     SplitSizing sizing = chooseSplitSizing(schema, activeScanCount.incrementAndGet());
@@ -555,7 +557,7 @@ public final class StagingArea implements AutoCloseable {
   /** Each open reader keeps a buffer for every split that it has had in flight. */
   private SplitSizing chooseSplitSizing(TableSchema schema, int scanCount) {
     int threadCount = context.config().threadCount();
-    long bytes = context.memory().getCapacityBytes() / 16 / scanCount;
+    long bytes = MemoryBudget.of(context.memory()).getBytes(Use.SCAN_BUFFERS) / scanCount;
     return new SplitSizing(
         threadCount,
         Math.clamp(

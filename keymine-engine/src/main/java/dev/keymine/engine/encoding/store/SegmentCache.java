@@ -2,6 +2,8 @@ package dev.keymine.engine.encoding.store;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopiedEncoding;
@@ -35,8 +37,6 @@ public final class SegmentCache implements AutoCloseable {
   /** The file, store and keys of a segment. */
   private static final int HEAP_BYTES_PER_SEGMENT = 1024;
 
-  private static final int HEAP_DIVISOR = 16;
-
   private final CacheDirectory directory;
   private final long maxHeapBytes;
   private final long activeNanos;
@@ -56,7 +56,9 @@ public final class SegmentCache implements AutoCloseable {
 
   public SegmentCache(CacheDirectory directory) {
     this(
-        directory, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, EncodedShardCache.ACTIVE_NANOS);
+        directory,
+        MemoryBudget.ofHeap().getBytes(Use.SEGMENT_INDEX),
+        EncodedShardCache.ACTIVE_NANOS);
   }
 
   /** Above {@code maxHeapBytes}, it evicts segments that were not used for {@code activeNanos}. */

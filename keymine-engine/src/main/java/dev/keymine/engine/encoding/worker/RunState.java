@@ -5,6 +5,8 @@ import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodedColumn;
@@ -131,7 +133,7 @@ final class RunState implements JobRegistry.Resource {
     partitioningPermits =
         new Semaphore(run.workerCount() == 1 ? compute.getThreadCount() : 1, true);
     scanPermits = new Semaphore(Math.max(MIN_SCAN_PERMIT_COUNT, compute.getThreadCount()), true);
-    long segmentBudgetBytes = context.memory().getCapacityBytes() / 4;
+    long segmentBudgetBytes = MemoryBudget.of(context.memory()).getBytes(Use.ENCODING_SEGMENTS);
     maxSegmentBytes = Math.min(segmentBudgetBytes, MAX_SEGMENT_BYTES);
     segmentPermits = new Semaphore(Math.toIntExact(segmentBudgetBytes / PERMIT_BYTES), true);
   }

@@ -178,7 +178,7 @@ public final class NewKeyClient {
   /** Returns how many keys of one query each of {@code workerCount} workers may list. */
   private int getKeyLimit(int workerCount) {
     return Math.clamp(
-        session.workers.getMinMemoryBytes()
+        session.workers.getMinMemoryBudget().totalBytes()
             / Math.max(POOL_BYTES_PER_KEY, (long) POOL_BYTES_PER_RECEIVED_KEY * workerCount),
         0,
         Integer.MAX_VALUE);

@@ -3,6 +3,8 @@ package dev.keymine.engine.incremental.worker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.runtime.EngineConfig;
@@ -37,12 +39,7 @@ public final class BaselineStore {
    */
   private static final int CAPACITY_DIVISOR = 8;
 
-  /**
-   * A reply ends with the page that reaches this share of the memory pool, or {@link
-   * #MAX_REPLY_BYTES}.
-   */
-  private static final int REPLY_POOL_DIVISOR = 256;
-
+  /** A reply ends with the page that reaches this size, or its share of the memory pool. */
   private static final int MAX_REPLY_BYTES = 4 << 20;
 
   /** The hexadecimal snapshot id and signature hash, and the name. */
@@ -60,7 +57,8 @@ public final class BaselineStore {
   public BaselineStore(EngineConfig config) {
     directory = config.cacheDirectory().resolve("baselines");
     capacityBytes = config.cacheBytes() / CAPACITY_DIVISOR;
-    replyBytes = Math.clamp(config.memoryBytes() / REPLY_POOL_DIVISOR, 1, MAX_REPLY_BYTES);
+    replyBytes =
+        Math.clamp(MemoryBudget.of(config).getBytes(Use.BASELINE_REPLY), 1, MAX_REPLY_BYTES);
   }
 
   public void registerHandlers(RequestRouter router) {

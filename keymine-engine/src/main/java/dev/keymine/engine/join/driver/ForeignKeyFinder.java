@@ -7,6 +7,9 @@ import dev.keymine.api.result.ForeignKeyReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FileLocator;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.join.protocol.JoinKey;
@@ -32,9 +35,8 @@ public final class ForeignKeyFinder {
   /** The heap that an inclusion takes until its report is written as JSON. */
   private static final int INCLUSION_BYTES = 1500;
 
-  /** The inclusions may take a quarter of the heap. */
   private static final long MAX_INCLUSION_COUNT =
-      Runtime.getRuntime().maxMemory() / 4 / INCLUSION_BYTES;
+      MemoryBudget.ofHeap().getBytes(Use.INCLUSIONS) / INCLUSION_BYTES;
 
   private final ClusterSession session;
   private final ForeignKeySearch search;
@@ -112,7 +114,7 @@ public final class ForeignKeyFinder {
       throw new KeymineException(
           ErrorCode.LIMIT_EXCEEDED,
           "The tables have more than the %d inclusions that fit a heap of %d MiB, as columns of flags or small codes all include each other; search fewer tables together, or use a larger heap"
-              .formatted(MAX_INCLUSION_COUNT, Runtime.getRuntime().maxMemory() >> 20));
+              .formatted(MAX_INCLUSION_COUNT, MemoryBudget.ofHeap().totalBytes() >> 20));
     }
   }
 

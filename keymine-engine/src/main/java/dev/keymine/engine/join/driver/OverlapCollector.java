@@ -1,5 +1,6 @@
 package dev.keymine.engine.join.driver;
 
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.join.protocol.JoinKey;
@@ -10,11 +11,6 @@ import java.util.List;
 
 /** Sums the replies to {@link CountOverlaps}, whose size is quadratic in the number of keys. */
 final class OverlapCollector {
-  /**
-   * The sum, the replies of a wave, and the counters of a reducer each take at most this fraction
-   * of a memory pool. One worker can have all three, and the wave's records.
-   */
-  private static final long POOL_DIVISOR = 4;
 
   private final ClusterSession session;
   private final ValueShuffle shuffle;
@@ -70,7 +66,7 @@ final class OverlapCollector {
   }
 
   private long getMaxMatchBytes() {
-    return session.workers.getMinMemoryBytes() / POOL_DIVISOR;
+    return session.workers.getMinMemoryBudget().getBytes(Use.OVERLAP_COUNTS);
   }
 
   private long computeMaxReplyBytes() {

@@ -6,6 +6,7 @@ import dev.keymine.api.join.TableReference;
 import dev.keymine.api.result.JoinReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.values.PackedValues;
 import dev.keymine.engine.encoding.values.ValueBuffer;
@@ -118,7 +119,9 @@ public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
 
       // Each batch costs a pass over the files, and is a hash table on every worker.
       long batchBytes =
-          Math.min(Math.min(MAX_BATCH_BYTES, memoryBytes), session.workers.getMinMemoryBytes() / 8);
+          Math.min(
+              Math.min(MAX_BATCH_BYTES, memoryBytes),
+              session.workers.getMinMemoryBudget().getBytes(Use.ORPHAN_TABLE));
       ValueBuffer batch = new ValueBuffer(0, 0);
       for (Page page = pages.poll(); page != null; page = pages.poll()) {
         batch.appendAll(

@@ -1,6 +1,8 @@
 package dev.keymine.engine.join.worker;
 
 import dev.keymine.common.Compute;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.encoding.values.ValueTable;
 import dev.keymine.engine.job.JobTag;
@@ -34,9 +36,6 @@ final class ValueGrouper {
   private static final int BUCKET_BITS = Integer.SIZE - PARTITION_BITS;
   private static final long MAX_PARTITION_BYTES = 256 << 10;
   private static final long MAX_BATCH_BYTES = 1 << 20;
-
-  /** A thread's parsed records take several times their size, which no reservation covers. */
-  private static final long POOL_DIVISOR = 256;
 
   private final Compute compute;
   private final ValueHasher hasher;
@@ -80,7 +79,8 @@ final class ValueGrouper {
     long maxBytes =
         Math.min(
             MAX_BATCH_BYTES,
-            context.config().memoryBytes() / POOL_DIVISOR / context.config().threadCount());
+            MemoryBudget.of(context.config()).getBytes(Use.VALUE_BATCHES)
+                / context.config().threadCount());
     List<List<T>> groups = new ArrayList<>();
     long sizeBytes = maxBytes;
     for (T item : items) {

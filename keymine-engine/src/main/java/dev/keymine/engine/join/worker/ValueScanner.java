@@ -2,6 +2,8 @@ package dev.keymine.engine.join.worker;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.Compute;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.join.protocol.ValueScan;
@@ -17,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of {@link CombineValues}. */
 final class ValueScanner {
-  /** The combiners of one request reserve at most this fraction of the memory pool. */
-  private static final long POOL_DIVISOR = 8;
 
   private static final long MAX_COMBINER_BYTES_PER_KEY = 8 << 20;
 
@@ -51,7 +51,8 @@ final class ValueScanner {
     combinerBytes =
         Math.min(
             MAX_COMBINER_BYTES_PER_KEY * scan.keys().size(),
-            context.memory().getCapacityBytes() / POOL_DIVISOR / compute.getThreadCount());
+            MemoryBudget.of(context.memory()).getBytes(Use.VALUE_COMBINERS)
+                / compute.getThreadCount());
   }
 
   /** Adds the shards that the store lacks, and returns {@link FileReceipt#failures}. */

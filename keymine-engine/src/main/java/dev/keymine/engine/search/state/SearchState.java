@@ -1,6 +1,7 @@
 package dev.keymine.engine.search.state;
 
 import dev.keymine.common.Futures;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.cover.CoverCompactor;
 import dev.keymine.engine.cover.CoverReader;
 import dev.keymine.engine.driver.ClusterSession;
@@ -166,7 +167,8 @@ public final class SearchState {
             1,
             Math.min(
                 totalCount / reducerCount,
-                countFittingSets(session.workers.getMinMemoryBytes() / 4)));
+                countFittingSets(
+                    session.workers.getMinMemoryBudget().getBytes(Use.REPORTED_SETS))));
   }
 
   private long countFittingSets(long bytes) {

@@ -160,7 +160,7 @@ public final class Shuffler {
   }
 
   private int countExtraSlots() {
-    return session.workers.getMinMemoryBytes() >= MIN_EXTRA_SLOT_MEMORY_BYTES
+    return session.workers.getMinMemoryBudget().totalBytes() >= MIN_EXTRA_SLOT_MEMORY_BYTES
         ? 2 * MIN_SLOT_COUNT
         : MIN_SLOT_COUNT;
   }
@@ -196,7 +196,7 @@ public final class Shuffler {
   private double computeCapacityBytes(double share) {
     return Math.min(
         MAX_CAPACITY_BYTES,
-        session.workers.getMinMemoryBytes() * share / RecordLayout.MEMORY_FACTOR);
+        session.workers.getMinMemoryBudget().totalBytes() * share / RecordLayout.MEMORY_FACTOR);
   }
 
   /**
@@ -305,7 +305,7 @@ public final class Shuffler {
   }
 
   public boolean canOverlapWaves() {
-    return session.workers.getMinMemoryBytes() >= MIN_OVERLAP_MEMORY_BYTES;
+    return session.workers.getMinMemoryBudget().totalBytes() >= MIN_OVERLAP_MEMORY_BYTES;
   }
 
   private void reduceWave(Wave wave, Consumer<Wave> reduce) {

@@ -2,6 +2,8 @@ package dev.keymine.engine.shuffle.worker;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.protocol.SendRows;
@@ -25,9 +27,6 @@ public record BatchSender(WorkerContext context, SendRows request) {
   private static final long BLOCK_BYTES = 192 << 10;
   private static final int IN_FLIGHT_BATCH_COUNT = 2;
 
-  /** The threads of one sender reserve at most this fraction of the memory pool. */
-  private static final long POOL_DIVISOR = 12;
-
   /**
    * Sends the {@code batches} that stand for {@code rowCount} rows. Each is packed on a compute
    * thread, and has one slice for each reducer.
@@ -37,7 +36,7 @@ public record BatchSender(WorkerContext context, SendRows request) {
     int reducerCount = request.reducerIds().size();
     long attemptId = ThreadLocalRandom.current().nextLong();
     long threadBytes =
-        context.memory().getCapacityBytes() / POOL_DIVISOR / compute.getThreadCount();
+        MemoryBudget.of(context.memory()).getBytes(Use.SEND_BUFFERS) / compute.getThreadCount();
     long flushBytes =
         Math.min(threadBytes / (IN_FLIGHT_BATCH_COUNT + 1), BLOCK_BYTES * reducerCount);
     List<SendWindow> windows = new ArrayList<>();

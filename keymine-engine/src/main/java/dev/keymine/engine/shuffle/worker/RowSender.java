@@ -3,6 +3,8 @@ package dev.keymine.engine.shuffle.worker;
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
 import dev.keymine.common.Memory;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
@@ -40,11 +42,6 @@ final class RowSender {
 
   /** With a single batch in the network, a thread would wait for each slowest round trip. */
   private static final int MIN_IN_FLIGHT_BATCH_COUNT = 2;
-
-  /**
-   * The threads of one sender take this fraction of the memory pool, unless the fewest exceed it.
-   */
-  private static final long POOL_DIVISOR = 12;
 
   /**
    * A small pool reduces the threads to no fewer than this, so that packing and sending overlap.
@@ -174,7 +171,7 @@ final class RowSender {
   }
 
   private long getShareBytes() {
-    return context.memory().getCapacityBytes() / POOL_DIVISOR;
+    return MemoryBudget.of(context.memory()).getBytes(Use.SEND_BUFFERS);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding.values;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.engine.cluster.MemoryBudget;
 import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
@@ -85,10 +86,11 @@ class EncodingPrimitivesTest {
     ColumnSummary table =
         Collections.nCopies(200, shard).stream().reduce(ColumnSummary::merge).orElseThrow();
     assertThat(table.entryCount()).isEqualTo(40_000_000_000L);
-    DictionaryPlanner planner = new DictionaryPlanner(200, 10L << 30, new OwnerBalancer(200));
+    DictionaryPlanner planner =
+        new DictionaryPlanner(200, new MemoryBudget(10L << 30), new OwnerBalancer(200));
     ColumnHeader header = new ColumnHeader(new ColumnVersion(0, "run"), "snapshot", new long[0]);
     List<List<DictionaryPass>> batches = new ArrayList<>();
-    new DictionaryScheduler(200, 10L << 30)
+    new DictionaryScheduler(200, new MemoryBudget(10L << 30))
         .runBatches(
             List.of(
                 new DictionaryScheduler.Column(

@@ -1,6 +1,8 @@
 package dev.keymine.engine.search.fingerprint.driver;
 
 import dev.keymine.common.BackgroundTask;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintWave.PartitionRange;
 import dev.keymine.engine.search.fingerprint.protocol.FingerprintPlan;
@@ -46,9 +48,6 @@ public final class FingerprintShuffler {
 
   private static final int MAX_PARTS_PER_WAVE = 64;
   private static final int MAX_CONCURRENT_WAVE_COUNT = 4;
-
-  /** The conflicting keys of one batch of checks may take this share of the driver's pool size. */
-  private static final double BATCH_MEMORY_SHARE = 0.125;
 
   /**
    * The keys of one check on the driver, as a multiple of {@code maxConflictCount}: senders and
@@ -136,7 +135,7 @@ public final class FingerprintShuffler {
         Math.min(
             (double) CONFLICT_COPY_COUNT * session.config.maxConflictCount(),
             2.0 * session.rowCount);
-    double batchBytes = BATCH_MEMORY_SHARE * session.engineConfig.memoryBytes();
+    double batchBytes = (double) MemoryBudget.of(session.engineConfig).getBytes(Use.CONFLICT_BATCH);
     return (int) Math.max(1, batchBytes / (Long.BYTES * (keyCount + 1)));
   }
 

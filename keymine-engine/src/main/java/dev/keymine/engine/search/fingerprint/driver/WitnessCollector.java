@@ -97,7 +97,7 @@ final class WitnessCollector {
 
   private void compareRows(List<Conflicts> batch, Wave wave, boolean[] truncated) {
     long poolBytesPerThread =
-        session.workers.getMinMemoryBytes() / session.workers.getMaxThreadCount();
+        session.workers.getMinMemoryBudget().totalBytes() / session.workers.getMaxThreadCount();
     List<Boolean> finished =
         ShuffleSlots.mapConcurrently(
             IntStream.range(0, batch.size()).boxed().toList(),

@@ -2,6 +2,8 @@ package dev.keymine.engine.search.fingerprint.worker;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.Memory;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.search.fingerprint.protocol.FingerprintPlan;
@@ -17,9 +19,6 @@ import java.util.concurrent.atomic.AtomicLong;
 final class FingerprintSorter {
   /** Longer runs are read in fewer pieces, but are written beyond the CPU cache. */
   private static final int MAX_RUN_WORD_COUNT = 1 << 17;
-
-  /** The buffers of all threads take this share of the memory pool, at most. */
-  private static final int BUFFER_POOL_DIVISOR = 32;
 
   /** A compute task of this many rows or records takes about a millisecond. */
   private static final int TASK_ROW_COUNT = 1 << 17;
@@ -85,8 +84,7 @@ final class FingerprintSorter {
     long runWordCount =
         Math.min(
             MAX_RUN_WORD_COUNT,
-            memory.getCapacityBytes()
-                / BUFFER_POOL_DIVISOR
+            MemoryBudget.of(memory).getBytes(Use.SORT_BUFFERS)
                 / compute.getThreadCount()
                 / Long.BYTES);
     int runRecordCount =

@@ -78,7 +78,7 @@ final class CandidateLister {
             Math.min(
                 Math.ceilDiv(state.getBatchSize(), LIST_COPY_COUNT),
                 MIN_LIMIT + CANDIDATES_PER_ROW * session.rowCount),
-            session.workers.getMinMemoryBytes()
+            session.workers.getMinMemoryBudget().totalBytes()
                 / POOL_BYTES_PER_CANDIDATE_WORD
                 / empty.words().length);
     if (COMPACTION_DIVISOR * (state.getAddedSetCount() - compactedSetCount)

@@ -1,6 +1,7 @@
 package dev.keymine.engine.search.level.driver;
 
 import dev.keymine.common.Hashes;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
@@ -41,9 +42,6 @@ final class ProjectedSearch {
   private static final int ROW_KEY_COLUMN_COUNT = 6;
 
   private static final int FILTER_BUCKETS_PER_ROW = 6;
-
-  /** A filter takes at most this fraction of a worker's memory pool. */
-  private static final int FILTER_POOL_DIVISOR = 256;
 
   private final ClusterSession session;
   private final SearchState state;
@@ -165,7 +163,7 @@ final class ProjectedSearch {
     long bucketCount =
         Math.min(
             (long) FILTER_BUCKETS_PER_ROW * values.size(),
-            session.workers.getMinMemoryBytes() / FILTER_POOL_DIVISOR);
+            session.workers.getMinMemoryBudget().getBytes(Use.ROW_FILTER));
     Route filtered = route;
     for (int k = 0; k < keys.size(); k++) {
       filtered =

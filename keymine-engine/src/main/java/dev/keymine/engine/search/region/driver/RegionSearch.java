@@ -101,7 +101,7 @@ public final class RegionSearch {
     long count =
         Math.min(
             session.workers.getMaxThreadCount() / THREADS_PER_SLOT,
-            session.workers.getMinMemoryBytes() / BYTES_PER_SLOT);
+            session.workers.getMinMemoryBudget().totalBytes() / BYTES_PER_SLOT);
     return Math.max(MIN_RESIDENT_SLOT_COUNT, (int) count);
   }
 

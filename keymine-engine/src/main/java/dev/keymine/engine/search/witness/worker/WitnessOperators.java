@@ -2,6 +2,8 @@ package dev.keymine.engine.search.witness.worker;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.Memory;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.search.witness.protocol.FindWitnesses;
@@ -18,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers {@link FindWitnesses}. It keeps no state between requests. */
 public final class WitnessOperators {
-  private static final double MEMORY_SHARE = 0.25;
   private static final int MIN_PREFIX_ROW_COUNT = 2048;
   private static final int PREFIX_GROWTH_BITS = 3;
 
@@ -43,7 +44,8 @@ public final class WitnessOperators {
         LocalRows.getBytesPerRow(request)
             + (long) WitnessFinder.BYTES_PER_ROW
                 * Math.min(compute.getThreadCount(), request.queries().size());
-    long rowCapacity = (long) (MEMORY_SHARE * memory.getCapacityBytes() / bytesPerRow);
+    long rowCapacity =
+        (long) ((double) MemoryBudget.of(memory).getBytes(Use.WITNESS_ROWS) / bytesPerRow);
     int rowCount =
         (int) Math.min(Math.min(request.maxRowCount(), rowCapacity), Chunk.countRows(chunks));
     WitnessFinder.@Nullable Witness[] witnesses =
