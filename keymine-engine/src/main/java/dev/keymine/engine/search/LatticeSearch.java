@@ -270,13 +270,19 @@ final class LatticeSearch implements AutoCloseable {
     RegionSearch regions = createRegionSearch(searchState, sample);
     if (searchState.finished.equals(FinishedRegions.LEVEL_ONE) && targetLevel > 1) {
       session.statistics.startStep("Single checks", "a few checks may imply the whole result");
-      if (new BasisSearch(session, searchState, regions.getFingerprintValidator())
+      if (new BasisSearch(
+              session,
+              session.table,
+              session.stages,
+              searchState,
+              regions.getFingerprintValidator())
           .searchLattice(targetLevel)) {
         searchState.finished = searchState.finished.addLevel(targetLevel);
       }
     }
     storeFinishedLevels();
-    SearchPlanner planner = SearchPlanner.create(session, searchState, targetLevel);
+    SearchPlanner planner =
+        SearchPlanner.create(session, session.workers, searchState, targetLevel);
 
     while (!hasReachedTarget()) {
       reportInterimResult();

@@ -62,7 +62,8 @@ final class SearchHistory {
     this.specification = specification;
     this.selectedColumns = selectedColumns;
     this.targetLevel = targetLevel;
-    baselines = new BaselineClient(session, selectedColumns, targetLevel);
+    baselines =
+        new BaselineClient(session, session.workers, session.client, selectedColumns, targetLevel);
   }
 
   /**
@@ -132,7 +133,7 @@ final class SearchHistory {
       }
     }
     if (specification.savesBaseline()) {
-      sinks.add(new WitnessSink(session, state.space, mapping, baselines));
+      sinks.add(new WitnessSink(session, session.table, state.space, mapping, baselines));
       state.witnessSink = sinks.getLast();
     }
   }

@@ -1,6 +1,7 @@
 package dev.keymine.engine.search;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.cluster.WorkerRegistry;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.search.region.driver.RegionSearch;
 import dev.keymine.engine.search.state.SearchState;
 
@@ -68,17 +69,17 @@ record SearchPlanner(
     }
   }
 
-  static SearchPlanner create(ClusterSession session, SearchState state, int targetLevel) {
-    double workerWork =
-        (double) session.config.shortJobWorkPerThread() * session.workers.getMaxThreadCount();
-    double clusterFactor = (double) session.workers.listReducerIds().size() / CLUSTER_WORK_DIVISOR;
+  static SearchPlanner create(
+      JobContext job, WorkerRegistry workers, SearchState state, int targetLevel) {
+    double workerWork = (double) job.config.shortJobWorkPerThread() * workers.getMaxThreadCount();
+    double clusterFactor = (double) workers.listReducerIds().size() / CLUSTER_WORK_DIVISOR;
     double shortJobWork = workerWork * Math.max(1, clusterFactor);
     int columnCount = state.space.getRepeatingColumns().size();
     boolean inheritsCover = state.pairScope != null && state.pairScope.keepsMostSets();
     if (inheritsCover && !state.canUnpackCover()) {
       // Enumerating this cover takes long whatever the counted work, and stores no interim levels.
       return new SearchPlanner(
-          session.rowCount,
+          job.rowCount,
           columnCount,
           targetLevel,
           /* largeTableWork= */ 0,
@@ -89,11 +90,11 @@ record SearchPlanner(
     // too.
     double delayWork =
         (double) RegionSearch.WORK_PER_SHUFFLED_ROW
-            * session.rowCount
+            * job.rowCount
             * columnCount
             / COLUMNS_PER_BOUNDED_PASS_SHUFFLE;
     return new SearchPlanner(
-        session.rowCount,
+        job.rowCount,
         columnCount,
         targetLevel,
         workerWork * Math.max(LARGE_TABLE_FACTOR, clusterFactor),

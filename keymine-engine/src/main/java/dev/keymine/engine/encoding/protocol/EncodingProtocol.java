@@ -116,36 +116,27 @@ public final class EncodingProtocol {
   /**
    * An encoding, or else what prevented it.
    *
-   * @param failure the message of an {@code UNAVAILABLE}; thrown, it would blame the run's
-   *     controller
-   * @param declined true only in {@link #DECLINED}
+   * @param unreachableShardIds empty with an encoding, and in {@link #DECLINED}
    * @param hasIsolatedWorker whether {@code unreachableShardIds} may be due to cut links
    * @param holdCauses not empty if {@code unreachableShardIds} have usable copies
    */
   public record RunOutcome(
       @Nullable Encoding encoding,
       List<String> unreachableShardIds,
-      @Nullable String failure,
-      boolean declined,
       boolean hasIsolatedWorker,
       List<String> holdCauses) {
     /**
      * The receiver has no route to a holder that the driver reaches, so the driver should control
      * the run.
      */
-    public static final RunOutcome DECLINED =
-        new RunOutcome(
-            null,
-            List.of(),
-            "The run's controller cannot reach every holder",
-            true,
-            false,
-            List.of());
+    public static final RunOutcome DECLINED = new RunOutcome(null);
 
-    public RunOutcome(
-        @Nullable Encoding encoding, List<String> unreachableShardIds, @Nullable String failure) {
-      this(
-          encoding, unreachableShardIds, failure, false, /* hasIsolatedWorker= */ false, List.of());
+    public RunOutcome(@Nullable Encoding encoding) {
+      this(encoding, List.of(), /* hasIsolatedWorker= */ false, List.of());
+    }
+
+    public boolean isDeclined() {
+      return encoding == null && unreachableShardIds.isEmpty();
     }
   }
 

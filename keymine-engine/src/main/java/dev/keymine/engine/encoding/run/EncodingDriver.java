@@ -65,12 +65,12 @@ public final class EncodingDriver {
           new EncodeSnapshot(
               tag, driverId, snapshot, inventory.listLiveWorkers(), inventory.hasColumns());
       RunOutcome outcome = transport.call(controllerId, request);
-      if (outcome.declined()) {
+      if (outcome.isDeclined()) {
         outcome = transport.call(driverId, request);
       }
-      String failure = outcome.failure();
-      if (failure != null) {
-        throw new KeymineException(ErrorCode.UNAVAILABLE, failure);
+      if (outcome.isDeclined()) {
+        throw new KeymineException(
+            ErrorCode.UNAVAILABLE, "The run's controller cannot reach every holder");
       }
       encoding = outcome.encoding();
       if (encoding == null) {

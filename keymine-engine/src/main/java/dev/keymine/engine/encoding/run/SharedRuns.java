@@ -44,23 +44,7 @@ public final class SharedRuns implements AutoCloseable {
     int waiterCount;
 
     Run(Supplier<RunOutcome> task) {
-      thread = Thread.ofVirtual().unstarted(() -> completeRun(task));
-    }
-
-    private void completeRun(Supplier<RunOutcome> task) {
-      try {
-        outcome.complete(task.get());
-      } catch (RuntimeException | Error e) {
-        KeymineException failure = KeymineException.from(e);
-        if (FailureClassifier.isAborted(failure)) {
-          // Its code could tell a waiting job that it has itself been cancelled or replaced.
-          outcome.complete(
-              new RunOutcome(
-                  null, List.of(), "The encoding run was aborted: " + failure.getMessage()));
-        } else {
-          outcome.completeExceptionally(failure);
-        }
-      }
+      thread = Thread.ofVirtual().unstarted(() -> Futures.completeWith(outcome, task));
     }
   }
 
@@ -99,13 +83,16 @@ public final class SharedRuns implements AutoCloseable {
     try {
       return encodeWithoutIsolatedWorkers(request, isolatedIds);
     } catch (ShardsUnreachableException e) {
-      return new RunOutcome(
-          null,
-          e.getShardIds(),
-          null,
-          /* declined= */ false,
-          !isolatedIds.isEmpty(),
-          e.getHoldCauses());
+      return new RunOutcome(null, e.getShardIds(), !isolatedIds.isEmpty(), e.getHoldCauses());
+    } catch (RuntimeException e) {
+      if (!FailureClassifier.isAborted(KeymineException.from(e))) {
+        throw e;
+      }
+      // Unchanged, it would blame this worker, or tell a waiting job that it has been cancelled or
+      // replaced.
+      throw new KeymineException(
+              ErrorCode.UNAVAILABLE, "The encoding run was aborted: " + e.getMessage(), e)
+          .attributeToPeer(context.config().workerId());
     }
   }
 
@@ -130,13 +117,13 @@ public final class SharedRuns implements AutoCloseable {
       }
       Encoding cached = inventory.findCompleteEncoding();
       if (cached != null) {
-        return new RunOutcome(cached, List.of(), null);
+        return new RunOutcome(cached);
       }
       EncodingRun run =
           new EncodingRun(
               context, router, request.tag(), request.snapshot(), inventory, rejectedColumns);
       try {
-        return new RunOutcome(run.execute(), List.of(), null);
+        return new RunOutcome(run.execute());
       } catch (ShardsUnreachableException e) {
         throw e;
       } catch (KeymineException e) {

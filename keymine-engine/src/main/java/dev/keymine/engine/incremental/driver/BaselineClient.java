@@ -3,8 +3,10 @@ package dev.keymine.engine.incremental.driver;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.cluster.WorkerClient;
+import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.driver.Deadlines;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
 import dev.keymine.engine.incremental.protocol.Page;
@@ -41,34 +43,43 @@ public final class BaselineClient {
 
   private static final long MIN_BYTES_PER_SECOND = 16 << 20;
 
-  private final ClusterSession session;
+  private final JobContext job;
+  private final WorkerRegistry workers;
+  private final WorkerClient client;
   private final String signature;
 
   /** An earlier baseline, and the workers that have some of its witnesses. */
   record Loaded(BaselineRequests.Key key, Baseline baseline, List<String> witnessHolderIds) {}
 
   /** {@code maxLhs} is the deepest level of the search. */
-  public BaselineClient(ClusterSession session, int[] selectedColumns, int maxLhs) {
-    this.session = session;
+  public BaselineClient(
+      JobContext job,
+      WorkerRegistry workers,
+      WorkerClient client,
+      int[] selectedColumns,
+      int maxLhs) {
+    this.job = job;
+    this.workers = workers;
+    this.client = client;
     signature =
         "%s columns=%s maxLhs=%d keysOnly=%b nullsDistinct=%b"
             .formatted(
-                ShardContent.computeSchemaKey(session.snapshot.schema()),
+                ShardContent.computeSchemaKey(job.snapshot.schema()),
                 Arrays.toString(selectedColumns),
                 maxLhs,
-                session.options.keysOnly(),
-                session.options.nullsDistinct());
+                job.options.keysOnly(),
+                job.options.nullsDistinct());
   }
 
   /** Returns the key of the baseline that this job leaves. */
   public BaselineRequests.Key getKey() {
-    return new BaselineRequests.Key(session.snapshot.id(), signature);
+    return new BaselineRequests.Key(job.snapshot.id(), signature);
   }
 
   public void saveBaseline(Baseline baseline) {
 
     // A replaced driver, or another job on the snapshot, writes the same files.
-    String coverId = session.tag.jobId() + "/" + session.tag.epoch() + "/" + session.createTaskId();
+    String coverId = job.tag.jobId() + "/" + job.tag.epoch() + "/" + job.createTaskId();
     List<Runnable> writes = new ArrayList<>();
     writes.add(
         () -> writeCopies(MANIFEST_NAME, baseline.createManifest(coverId), 0, MANIFEST_COPY_COUNT));
@@ -77,7 +88,7 @@ public final class BaselineClient {
       writes.add(() ->
           writeCopies(
               name,
-              session.compute.call(() ->
+              job.compute.call(() ->
                   CoverPages.createPage(List.of(coverId, name), baseline.chunks().get(chunkIndex))),
               chunkIndex * COVER_COPY_COUNT,
               COVER_COPY_COUNT));
@@ -87,7 +98,7 @@ public final class BaselineClient {
     Duration timeout = SAVE_TIMEOUT.plusMillis(1000 * sentBytes / MIN_BYTES_PER_SECOND);
     if (!Deadlines.runWithin(
         timeout, () -> Futures.runForEach(writes, PAGE_CONCURRENCY, Runnable::run))) {
-      session.log.logMessage("has not stored all copies of its baseline within timeout=" + timeout);
+      job.log.logMessage("has not stored all copies of its baseline within timeout=" + timeout);
     }
   }
 
@@ -106,7 +117,7 @@ public final class BaselineClient {
     List<BaselineRequests.Key> keys =
         snapshotIds.stream().map(id -> new BaselineRequests.Key(id, signature)).toList();
     Map<String, BaselineRequests.FileNames> namesByWorker =
-        queryWorkers(session.workers.listReachableIds(), new BaselineRequests.ListFiles(keys));
+        queryWorkers(workers.listReachableIds(), new BaselineRequests.ListFiles(keys));
     List<ReuseException> failures = new ArrayList<>();
     for (BaselineRequests.Key key : keys) {
       Map<String, List<String>> holderIdsByName = new HashMap<>();
@@ -130,7 +141,7 @@ public final class BaselineClient {
                           texts.getLast(),
                           holderIdsByName,
                           found -> found.texts().equals(texts));
-                  PackedSets chunk = session.compute.call(() -> CoverPages.readSets(page));
+                  PackedSets chunk = job.compute.call(() -> CoverPages.readSets(page));
                   if (coverBytes.addAndGet(chunk.countBytes()) > maxCoverBytes) {
                     throw new ReuseException(
                         "the agree sets of the earlier job do not fit the driver's memory");
@@ -172,8 +183,8 @@ public final class BaselineClient {
 
   /** Stores a page on {@code copyCount} workers, from the {@code offset}-th after the driver's. */
   private void writeCopies(String name, Page page, int offset, int copyCount) {
-    List<String> workerIds = new ArrayList<>(session.workers.listReducerIds());
-    Collections.rotate(workerIds, -workerIds.indexOf(session.driverId) - offset);
+    List<String> workerIds = new ArrayList<>(workers.listReducerIds());
+    Collections.rotate(workerIds, -workerIds.indexOf(job.driverId) - offset);
     var _ =
         queryWorkers(
             workerIds.subList(0, Math.min(copyCount, workerIds.size())),
@@ -188,12 +199,12 @@ public final class BaselineClient {
   /** Returns the replies of the workers that answer. */
   <R> Map<String, R> queryWorkers(List<String> workerIds, Request<R> request) {
     try {
-      return session.client.queryAvailableWorkers(workerIds, request);
+      return client.queryAvailableWorkers(workerIds, request);
     } catch (KeymineException e) {
       if (e.getCode() == ErrorCode.CANCELLED) {
         throw e;
       }
-      session.log.logMessage(
+      job.log.logMessage(
           "continues without a part of a baseline after " + e.getCode() + ": " + e.getMessage());
       return Map.of();
     }

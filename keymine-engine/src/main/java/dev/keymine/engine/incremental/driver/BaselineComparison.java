@@ -50,7 +50,7 @@ public record BaselineComparison(
     Baseline baseline = loaded.baseline();
     RowChanges changes =
         new RowMatcher(session, selectedColumns, sample, baseline, 2 * memoryBytes).findChanges();
-    WitnessInheritor witnesses = new WitnessInheritor(session, client, loaded);
+    WitnessInheritor witnesses = new WitnessInheritor(session, session.table, client, loaded);
     List<int[]> digestColumnIndexes =
         loaded.key().equals(client.getKey())
             ? baseline.digestColumnIndexes()

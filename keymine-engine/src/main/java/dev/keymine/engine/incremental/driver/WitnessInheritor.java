@@ -1,7 +1,8 @@
 package dev.keymine.engine.incremental.driver;
 
 import dev.keymine.common.Futures;
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodedTable;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.incremental.protocol.WitnessRequests;
 import dev.keymine.lattice.PackedSets;
@@ -19,14 +20,14 @@ import java.util.stream.Stream;
  * still have one. A worker that fails only loses its witnesses.
  */
 record WitnessInheritor(
-    ClusterSession session, BaselineClient client, BaselineClient.Loaded source) {
+    JobContext job, EncodedTable table, BaselineClient client, BaselineClient.Loaded source) {
   /** A set, and either its slots in the index or its copy while the slice is collected. */
   private static final int INDEX_BYTES_PER_WORD = 2 * Long.BYTES;
 
   /** Returns the table columns of each kind of digest among the inherited witnesses. */
   List<int[]> inheritWitnesses(RowChanges changes) {
     Baseline baseline = source.baseline();
-    String encodingId = session.table.getDataId();
+    String encodingId = table.getDataId();
     List<WitnessRequests.DeletedRows> kinds = new ArrayList<>();
     for (int i = 0; i < baseline.digestColumnIndexes().size(); i++) {
       int[] columnIndexes = baseline.digestColumnIndexes().get(i);
@@ -34,7 +35,7 @@ record WitnessInheritor(
           .sharesCodes(EncodingId.parse(baseline.encodingId()), columnIndexes)) {
         kinds.add(
             WitnessRequests.DeletedRows.create(
-                columnIndexes, changes.deletedDigests().get(i), session.compute));
+                columnIndexes, changes.deletedDigests().get(i), job.compute));
       }
     }
     Collection<WitnessRequests.InheritedCounts> replies =
@@ -42,7 +43,7 @@ record WitnessInheritor(
             .queryWorkers(
                 source.witnessHolderIds(),
                 new WitnessRequests.InheritWitnesses(
-                    session.tag,
+                    job.tag,
                     source.key(),
                     baseline.encodingId(),
                     client.getKey(),
@@ -71,7 +72,7 @@ record WitnessInheritor(
       WitnessRequests.SetSlice slice = new WitnessRequests.SetSlice(sliceIndex, sliceCount);
       BitSet[] members = new BitSet[chunkCount];
       SetList[] parts = new SetList[chunkCount];
-      session.compute.runAll(
+      job.compute.runAll(
           chunkCount,
           i -> {
             long[][] sets = baseline.unpackChunk(i);
@@ -98,7 +99,7 @@ record WitnessInheritor(
    * Returns, for each of the word-major {@code sets} of {@code slice}, whether it has a witness.
    */
   private boolean[] findWitnessedSets(WitnessRequests.SetSlice slice, long[][] sets) {
-    SetIndex index = session.compute.call(() -> new SetIndex(sets));
+    SetIndex index = job.compute.call(() -> new SetIndex(sets));
     boolean[] witnessed = new boolean[sets[0].length];
     Futures.runForEach(
         source.witnessHolderIds(),
@@ -110,12 +111,12 @@ record WitnessInheritor(
                     .queryWorkers(
                         List.of(workerId),
                         new WitnessRequests.ReadWitnessedSets(
-                            session.tag, client.getKey(), slice, offset))
+                            job.tag, client.getKey(), slice, offset))
                     .get(workerId);
             if (reply == null) {
               return;
             }
-            session.compute.runAll(
+            job.compute.runAll(
                 reply.lists().size(), i -> index.markSets(reply.lists().get(i), witnessed));
             offset = reply.nextOffset();
           }

@@ -122,7 +122,7 @@ final class CandidateCounter {
   private List<CandidateCounts> countByPivot(
       Shuffler shuffler, List<CandidateCounts> candidates, List<BucketFilter> scope) {
     int pivot = candidates.getFirst().getCandidate().lhs()[0];
-    ShuffleKey key = GroupShuffler.createKey(session, new int[] {pivot}, 0);
+    ShuffleKey key = GroupShuffler.createKey(session, session.table, new int[] {pivot}, 0);
     int bucketCount = Math.clamp(session.rowCount / 1024, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
     double[] rowCounts = rules.sample.estimateBucketRowCounts(key, scope, bucketCount);
     double maxBucketRowCount = getMaxBucketRowCount(shuffler, candidates, bucketCount);
@@ -138,7 +138,10 @@ final class CandidateCounter {
         mayConfine = false;
         open =
             countConfined(
-                shuffler, new FrequentValues(session, rules.sample, pivot), open, uncounted);
+                shuffler,
+                new FrequentValues(session, session.table, rules.sample, pivot),
+                open,
+                uncounted);
         continue;
       }
       Map<Boolean, List<CandidateCounts>> bySettled =

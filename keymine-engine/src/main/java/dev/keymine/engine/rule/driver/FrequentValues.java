@@ -1,6 +1,7 @@
 package dev.keymine.engine.rule.driver;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodedTable;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.rule.protocol.Candidate;
 import dev.keymine.engine.rule.protocol.CountViolations;
 import dev.keymine.engine.rule.protocol.CountViolations.Tally;
@@ -27,14 +28,16 @@ final class FrequentValues {
   /** The most sampled rows, as a share, that follow a violation in their value's rows. */
   private static final double MAX_VIOLATED_SHARE = 0.125;
 
-  private final ClusterSession session;
+  private final JobContext job;
+  private final EncodedTable table;
   private final RowSample sample;
   private final int pivot;
   private final Frequencies frequencies;
   private final Map<Integer, Boolean> verdictsByRhs = new HashMap<>();
 
-  FrequentValues(ClusterSession session, RowSample sample, int pivot) {
-    this.session = session;
+  FrequentValues(JobContext job, EncodedTable table, RowSample sample, int pivot) {
+    this.job = job;
+    this.table = table;
     this.sample = sample;
     this.pivot = pivot;
     frequencies = sample.countValues(pivot);
@@ -76,7 +79,7 @@ final class FrequentValues {
             .mapToLong(row -> sample.readColumn(pivot)[row])
             .toArray();
     // The key of one column in 64 bits is its code.
-    ShuffleKey key = new ShuffleKey(lhs, session.table.getCodeBits(lhs), Long.SIZE, 0);
+    ShuffleKey key = new ShuffleKey(lhs, table.getCodeBits(lhs), Long.SIZE, 0);
     boolean[] frequent = new boolean[BUCKET_COUNT];
     boolean[] kept = new boolean[BUCKET_COUNT];
     Arrays.fill(kept, true);
@@ -85,14 +88,14 @@ final class FrequentValues {
       kept[key.getBucket(code, BUCKET_COUNT)] = false;
     }
     List<Tally> tallies =
-        new GroupShuffler(session, shuffler, sample)
+        new GroupShuffler(job, table, shuffler, sample)
             .countViolations(
                 new Candidate(lhs, rhs),
                 List.of(new BucketFilter(key, frequent)),
                 2 * codes.length);
     for (Tally tally : tallies) {
       if (tally.groups().size() < tally.violatingGroupCount()
-          || 2 * tally.violatingRowCount() > session.rowCount) {
+          || 2 * tally.violatingRowCount() > job.rowCount) {
         return Optional.empty();
       }
       for (CountViolations.Group group : tally.groups()) {

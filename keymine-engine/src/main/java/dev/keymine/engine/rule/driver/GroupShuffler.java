@@ -1,7 +1,8 @@
 package dev.keymine.engine.rule.driver;
 
 import dev.keymine.common.Hashes;
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodedTable;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.rule.protocol.Candidate;
 import dev.keymine.engine.rule.protocol.CountViolations;
@@ -33,16 +34,18 @@ final class GroupShuffler {
   /** The driver combines every value of the heavy buckets, so few others may share them. */
   private static final int MAX_SPREAD_LIGHT_VALUE_COUNT = 512;
 
-  private final ClusterSession session;
+  private final JobContext job;
+  private final EncodedTable table;
   private final Shuffler shuffler;
   private final RowSample sample;
   private final int bucketCount;
 
-  GroupShuffler(ClusterSession session, Shuffler shuffler, RowSample sample) {
-    this.session = session;
+  GroupShuffler(JobContext job, EncodedTable table, Shuffler shuffler, RowSample sample) {
+    this.job = job;
+    this.table = table;
     this.shuffler = shuffler;
     this.sample = sample;
-    bucketCount = Math.clamp(session.rowCount / 16, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
+    bucketCount = Math.clamp(job.rowCount / 16, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
   }
 
   /**
@@ -58,14 +61,14 @@ final class GroupShuffler {
     List<BucketFilter> scope = new ArrayList<>(groupFilter);
     double heavyRowCount;
     // Each pass has its own hash, and so separates further values from the heavy ones.
-    double lightValueBound = (double) session.rowCount;
+    double lightValueBound = (double) job.rowCount;
     double maxLightRowCount =
-        new SkewPolicy(session.rowCount, bucketCount, session.config.minHeavyRowCount())
+        new SkewPolicy(job.rowCount, bucketCount, job.config.minHeavyRowCount())
             .computeBalancedLimit(
                 shuffler.getMemoryCapacityBytes() / layout.getPlannedBytes(),
                 bucketCount / BUCKETS_PER_TASK);
     do {
-      ShuffleKey lhsKey = createKey(session, candidate.lhs(), scope.size());
+      ShuffleKey lhsKey = createKey(job, table, candidate.lhs(), scope.size());
       double[] bucketBytes = sample.estimateBucketRowCountsWithNulls(lhsKey, scope, bucketCount);
       double[] recordShares = estimateRecordShares(lhsKey, frequencies);
       boolean[] heavy = new boolean[bucketCount];
@@ -97,11 +100,12 @@ final class GroupShuffler {
   }
 
   /** Returns a key that routes rows by {@code columnIndexes}, with a hash for each seed index. */
-  static ShuffleKey createKey(ClusterSession session, int[] columnIndexes, int seedIndex) {
+  static ShuffleKey createKey(
+      JobContext job, EncodedTable table, int[] columnIndexes, int seedIndex) {
     return new ShuffleKey(
         columnIndexes,
-        session.table.getCodeBits(columnIndexes),
-        session.engineConfig.hashBits(),
+        table.getCodeBits(columnIndexes),
+        job.engineConfig.hashBits(),
         Hashes.mixBits(seedIndex + 1L));
   }
 
@@ -131,12 +135,12 @@ final class GroupShuffler {
 
   /** Spreads each heavy LHS value over the reducers by its RHS, and combines its parts. */
   private List<Tally> countHeavyGroups(Candidate item, List<BucketFilter> scope, double rowCount) {
-    session.statistics.addCount("heavy_counts", 1);
+    job.statistics.addCount("heavy_counts", 1);
     double[] bucketBytes = new double[bucketCount];
     Arrays.fill(bucketBytes, rowCount * estimateRowBytes(item) / bucketCount);
     StreamPlan stream =
         new StreamPlan(
-            createKey(session, item.listColumns(), scope.size()),
+            createKey(job, table, item.listColumns(), scope.size()),
             createLayout(item),
             scope,
             false,
@@ -167,11 +171,11 @@ final class GroupShuffler {
             replies.addAll(
                 wave.callAllReducers(reducer ->
                     new CountViolations(
-                        session.tag,
+                        job.tag,
                         reducer.getInput(0),
                         reducer.getRecordCount(0),
                         candidate,
-                        session.options.nullsDistinct(),
+                        job.options.nullsDistinct(),
                         spread,
                         groupLimit))));
     return replies;
@@ -181,9 +185,9 @@ final class GroupShuffler {
   private double estimateRowBytes(Candidate candidate) {
     int[] columns = candidate.listColumns();
     double distinctCount =
-        Arrays.stream(session.table.getCodeBits(columns)).sum() > Long.SIZE
+        Arrays.stream(table.getCodeBits(columns)).sum() > Long.SIZE
             ? EncodedShard.MIN_CHUNK_ROW_COUNT
-            : sample.countValues(columns).estimateDistinctCount(session.rowCount);
+            : sample.countValues(columns).estimateDistinctCount(job.rowCount);
     return createLayout(candidate).getPlannedBytes()
         * Math.min(1, distinctCount / EncodedShard.MIN_CHUNK_ROW_COUNT);
   }
@@ -196,7 +200,7 @@ final class GroupShuffler {
             .toArray(),
         IntStream.concat(
                 IntStream.of(RecordLayout.ROW_COUNT_BITS),
-                Arrays.stream(session.table.getCodeBits(columns)))
+                Arrays.stream(table.getCodeBits(columns)))
             .toArray());
   }
 }

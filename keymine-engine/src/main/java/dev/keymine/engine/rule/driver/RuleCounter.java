@@ -77,7 +77,7 @@ final class RuleCounter {
             return Collections.nCopies(candidate.rhs().length, Tally.EMPTY);
           }
           session.statistics.addCount(check.hasOverflowed() ? "full_counts" : "conflict_counts", 1);
-          return new GroupShuffler(session, slot, sample)
+          return new GroupShuffler(session, session.table, slot, sample)
               .countViolations(
                   candidate,
                   check.hasOverflowed()
@@ -99,7 +99,7 @@ final class RuleCounter {
     selected[partIndex] = true;
     List<BucketFilter> filters = new ArrayList<>(listScopeFilters(item));
     filters.add(new BucketFilter(createFingerprint(item.lhs()), selected));
-    return new GroupShuffler(session, slots.getFirst(), sample)
+    return new GroupShuffler(session, session.table, slots.getFirst(), sample)
         .countViolations(item, filters, Integer.MAX_VALUE)
         .getFirst()
         .groups();

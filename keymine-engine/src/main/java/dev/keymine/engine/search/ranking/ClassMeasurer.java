@@ -1,6 +1,6 @@
 package dev.keymine.engine.search.ranking;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.search.state.SearchSpace;
 import dev.keymine.engine.shuffle.driver.Frequencies;
 import dev.keymine.engine.shuffle.driver.RowSample;
@@ -27,7 +27,7 @@ final class ClassMeasurer {
   /** From this many observations on, a count is taken as it is. */
   private static final int MIN_TRUSTED_COUNT = 400;
 
-  private final ClusterSession session;
+  private final JobContext job;
   private final RowSample sample;
   private final int[] columnIndexes;
   private final int pairedCount;
@@ -45,8 +45,8 @@ final class ClassMeasurer {
   private record Agreement(
       ClassStatistics statistics, double agreeRate, RowPairs pairs, List<ColumnSet> adjacentSets) {}
 
-  private ClassMeasurer(ClusterSession session, SearchSpace space, RowSample sample) {
-    this.session = session;
+  private ClassMeasurer(JobContext job, SearchSpace space, RowSample sample) {
+    this.job = job;
     this.sample = sample;
     columnIndexes = space.listFirstMembers();
     pairedCount = space.getBitCount() <= MAX_PAIRED_CLASS_COUNT ? space.getBitCount() : 0;
@@ -67,21 +67,20 @@ final class ClassMeasurer {
 
   /** Returns the statistics by bit, given the distinct count of each bit. */
   static List<ClassStatistics> measureClasses(
-      ClusterSession session, SearchSpace space, RowSample sample, List<LhsStatistics> counts) {
-    ClassMeasurer measurer = new ClassMeasurer(session, space, sample);
+      JobContext job, SearchSpace space, RowSample sample, List<LhsStatistics> counts) {
+    ClassMeasurer measurer = new ClassMeasurer(job, space, sample);
     Agreement[] agreements = new Agreement[space.getBitCount() - 1];
-    session.compute.runAll(
+    job.compute.runAll(
         agreements.length,
         i -> agreements[i] = measurer.measureAgreement(i + 1, counts.get(i + 1)));
     // By the other class, so that each column of a sample on disk is read once.
-    session.compute.runAll(
+    job.compute.runAll(
         Math.min(agreements.length, measurer.pairedCount),
         i -> measurer.measureViolationRates(agreements, i + 1));
     List<ClassStatistics> statistics = new ArrayList<>();
     Arrays.stream(agreements).map(Agreement::statistics).forEach(statistics::add);
     statistics.add(
-        ItemBlock.KEY_BIT,
-        new ClassStatistics(session.rowCount, true, 0, 0, new float[0], List.of()));
+        ItemBlock.KEY_BIT, new ClassStatistics(job.rowCount, true, 0, 0, new float[0], List.of()));
     return List.copyOf(statistics);
   }
 
@@ -95,8 +94,7 @@ final class ClassMeasurer {
       // Equally frequent values give the fewest pairs.
       agreeRate =
           Math.max(
-              agreeRate,
-              ((double) session.rowCount / count.distinctCount() - 1) / (session.rowCount - 1));
+              agreeRate, ((double) job.rowCount / count.distinctCount() - 1) / (job.rowCount - 1));
     }
     // A sample of a large table misses the pairs of a short run of rows, such as an order's lines.
     List<ColumnSet> agreeingSets = adjacentSets.stream().filter(set -> set.contains(bit)).toList();
@@ -135,7 +133,7 @@ final class ClassMeasurer {
 
   /** Returns the share of all pairs that {@code count} of {@link #adjacentSets} stand for. */
   private double estimateAdjacentRate(int count) {
-    return boundCount(count) * (2.0 / Math.max(1, adjacentSets.size()) / session.rowCount);
+    return boundCount(count) * (2.0 / Math.max(1, adjacentSets.size()) / job.rowCount);
   }
 
   /**
@@ -170,7 +168,7 @@ final class ClassMeasurer {
   }
 
   private double measureDifferenceShare(RowPairs pairs, long[] codes) {
-    long unequalCode = session.options.nullsDistinct() ? CodeSource.NULL_CODE : -1;
+    long unequalCode = job.options.nullsDistinct() ? CodeSource.NULL_CODE : -1;
     long pairCount = 0;
     long differingPairCount = 0;
     int differingRowCount = 0;
@@ -189,7 +187,7 @@ final class ClassMeasurer {
 
   /** Takes two standard deviations off a small count, unless the sample is the whole table. */
   private double boundCount(long count) {
-    return count >= MIN_TRUSTED_COUNT || sample.getRowCount() == session.rowCount
+    return count >= MIN_TRUSTED_COUNT || sample.getRowCount() == job.rowCount
         ? count
         : Math.max(0, count - 2 * Math.sqrt((double) count));
   }

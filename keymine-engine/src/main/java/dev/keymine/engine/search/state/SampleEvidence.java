@@ -1,6 +1,7 @@
 package dev.keymine.engine.search.state;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodedTable;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.shuffle.driver.Frequencies;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.lattice.ColumnSet;
@@ -17,7 +18,8 @@ public final class SampleEvidence {
   /** This many pairs reveal a violation rate of 1%. */
   private static final int MAX_COMPARED_PAIR_COUNT = 512;
 
-  private final ClusterSession session;
+  private final JobContext job;
+  private final EncodedTable table;
   private final SearchSpace space;
   private final RowSample sample;
   private final List<ColumnSet> adjacentAgreeSets = new ArrayList<>();
@@ -33,8 +35,9 @@ public final class SampleEvidence {
    */
   public record Summary(double distinctCount, int repeatedRowCount, ColumnSet unrefuted) {}
 
-  public SampleEvidence(ClusterSession session, SearchSpace space, RowSample sample) {
-    this.session = session;
+  public SampleEvidence(JobContext job, EncodedTable table, SearchSpace space, RowSample sample) {
+    this.job = job;
+    this.table = table;
     this.space = space;
     this.sample = sample;
     long[][] sets = sample.compareAdjacentRows(space.listFirstMembers(), new int[0]).agreeSets();
@@ -54,7 +57,7 @@ public final class SampleEvidence {
 
   /** Computes the summaries of {@code lhsList} in parallel. */
   public void prepareSummaries(List<ColumnSet> lhsList) {
-    session.compute.runAll(lhsList.size(), i -> summarizeLhs(lhsList.get(i)));
+    job.compute.runAll(lhsList.size(), i -> summarizeLhs(lhsList.get(i)));
   }
 
   /** Returns the most selectivity that the sample can measure, in bits. */
@@ -76,7 +79,7 @@ public final class SampleEvidence {
 
   private Summary computeSummary(ColumnSet lhs) {
     Frequencies frequencies =
-        sample.countValues(space.getRepresentatives(lhs, session.table.getEncoding()));
+        sample.countValues(space.getRepresentatives(lhs, table.getEncoding()));
     int uniformRepeatCount = sample.getRowCount() - frequencies.distinctCount();
     int[] firstRows = new int[Math.min(uniformRepeatCount, MAX_COMPARED_PAIR_COUNT)];
     int[] secondRows = new int[firstRows.length];
@@ -106,7 +109,7 @@ public final class SampleEvidence {
       }
     }
     return new Summary(
-        frequencies.estimateDistinctCount(session.rowCount),
+        frequencies.estimateDistinctCount(job.rowCount),
         repeatedRowCount,
         new ColumnSet(unrefuted));
   }

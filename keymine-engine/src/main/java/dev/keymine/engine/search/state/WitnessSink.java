@@ -1,6 +1,7 @@
 package dev.keymine.engine.search.state;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodedTable;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.incremental.driver.BaselineClient;
 import dev.keymine.engine.incremental.protocol.ColumnMapping;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
@@ -15,15 +16,21 @@ import java.util.Arrays;
 public final class WitnessSink {
   private final ColumnMapping mapping;
   private final BaselineClient baselines;
-  private final ClusterSession session;
+  private final JobContext job;
+  private final EncodedTable table;
   private final SearchSpace space;
 
   /** The columns that no other one determines, less the unique ones. Every wide record has them. */
   private final ColumnSet digestColumns;
 
   public WitnessSink(
-      ClusterSession session, SearchSpace space, ColumnMapping mapping, BaselineClient baselines) {
-    this.session = session;
+      JobContext job,
+      EncodedTable table,
+      SearchSpace space,
+      ColumnMapping mapping,
+      BaselineClient baselines) {
+    this.job = job;
+    this.table = table;
     this.space = space;
     this.mapping = mapping;
     this.baselines = baselines;
@@ -38,20 +45,20 @@ public final class WitnessSink {
 
   /** Returns the table indexes of the columns that a row's digest covers. */
   public int[] getDigestColumnIndexes() {
-    return Arrays.stream(space.getRepresentatives(digestColumns, session.table.getEncoding()))
+    return Arrays.stream(space.getRepresentatives(digestColumns, table.getEncoding()))
         .sorted()
         .toArray();
   }
 
   WitnessPage.Target getTarget() {
     return new WitnessPage.Target(
-        baselines.getKey(), session.table.getDataId(), getDigestColumnIndexes(), mapping);
+        baselines.getKey(), table.getDataId(), getDigestColumnIndexes(), mapping);
   }
 
   /** Stores witnesses that the driver has found on its own worker. */
   void addWitnesses(Witnesses witnesses) {
     if (witnesses.size() > 0) {
-      baselines.writePages(session.driverId, getTarget().createRequest(witnesses));
+      baselines.writePages(job.driverId, getTarget().createRequest(witnesses));
     }
   }
 }

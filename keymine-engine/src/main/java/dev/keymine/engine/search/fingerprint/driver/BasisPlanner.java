@@ -1,6 +1,6 @@
 package dev.keymine.engine.search.fingerprint.driver;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.driver.JobStatisticsCollector;
 import dev.keymine.engine.search.state.SampleEvidence;
 import dev.keymine.engine.search.state.SearchState;
@@ -57,17 +57,17 @@ final class BasisPlanner {
   }
 
   BasisPlanner(
-      ClusterSession session,
+      JobContext job,
       SearchState state,
       SampleEvidence evidence,
       FingerprintValidator validator,
       int sampleRowCount) {
-    statistics = session.statistics;
+    statistics = job.statistics;
     this.state = state;
     this.evidence = evidence;
     this.validator = validator;
-    usesTentativeChecks = session.rowCount >= (long) MIN_ROWS_PER_SAMPLED_ROW * sampleRowCount;
-    minCheckBytes = (double) FingerprintValidator.ROW_OVERHEAD_BYTES * session.rowCount;
+    usesTentativeChecks = job.rowCount >= (long) MIN_ROWS_PER_SAMPLED_ROW * sampleRowCount;
+    minCheckBytes = (double) FingerprintValidator.ROW_OVERHEAD_BYTES * job.rowCount;
   }
 
   /**

@@ -2,7 +2,9 @@ package dev.keymine.engine.search.fingerprint.driver;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.SequentialCompute;
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodedTable;
+import dev.keymine.engine.driver.JobContext;
+import dev.keymine.engine.driver.StageRunner;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.witness.driver.MaximalWitnessSearch;
 import dev.keymine.lattice.ColumnSet;
@@ -49,7 +51,9 @@ public final class BasisSearch {
   /** Batches of checks that decide nothing, because of collisions, before rows are sent whole. */
   private static final int MAX_UNPRODUCTIVE_COUNT = 2;
 
-  private final ClusterSession session;
+  private final JobContext job;
+  private final EncodedTable table;
+  private final StageRunner stages;
   private final SearchState state;
   private final FingerprintValidator validator;
   private final NearDuplicateProber prober;
@@ -61,12 +65,19 @@ public final class BasisSearch {
   /** All candidates or, if {@code overflowed}, some of them. */
   private record Enumeration(List<Item> candidates, boolean overflowed, long coverVersion) {}
 
-  public BasisSearch(ClusterSession session, SearchState state, FingerprintValidator validator) {
-    this.session = session;
+  public BasisSearch(
+      JobContext job,
+      EncodedTable table,
+      StageRunner stages,
+      SearchState state,
+      FingerprintValidator validator) {
+    this.job = job;
+    this.table = table;
+    this.stages = stages;
     this.state = state;
     this.validator = validator;
 
-    prober = new NearDuplicateProber(session, state, validator);
+    prober = new NearDuplicateProber(job, state, validator);
   }
 
   /**
@@ -82,7 +93,7 @@ public final class BasisSearch {
       return check.getAsBoolean();
     }
     MaximalWitnessSearch witnesses =
-        new MaximalWitnessSearch(session, state, prober.listIdentifiers());
+        new MaximalWitnessSearch(job, table, stages, state, prober.listIdentifiers());
     boolean startsLocally = witnesses.expectsClosePairs();
     if (startsLocally && witnesses.addWitnesses() && check.getAsBoolean()) {
       return true;
@@ -120,7 +131,7 @@ public final class BasisSearch {
         return true;
       }
       double budgetBytes =
-          switch (session.config.shuffleMode()) {
+          switch (job.config.shuffleMode()) {
             case CHEAPEST -> estimateBudget.applyAsDouble(candidates) - spentBytes;
             case NARROW -> Double.POSITIVE_INFINITY;
             case WIDE -> 0;
@@ -140,9 +151,9 @@ public final class BasisSearch {
 
   private Enumeration enumerateCandidates(List<Region> regions, int limit) {
     // One thread stops at the same candidates on every run, and so leads to the same probes.
-    Compute compute = session.compute;
+    Compute compute = job.compute;
     if (prober.isProductive()) {
-      state.cover.compactSets(session.compute);
+      state.cover.compactSets(job.compute);
       compute = new SequentialCompute();
     }
     List<Item> candidates = new ArrayList<>();
@@ -151,7 +162,7 @@ public final class BasisSearch {
       Candidates found =
           CandidateEnumerator.enumerateCandidates(
               state.cover, regions.get(i), limit - candidates.size(), compute);
-      session.statistics.addCount("enumerated_candidates", found.items().size());
+      job.statistics.addCount("enumerated_candidates", found.items().size());
       // The enumerator may overshoot the limit by far.
       for (int item = 0; item < Math.min(found.items().size(), limit); item++) {
         candidates.add(Item.read(found.items(), item));
@@ -172,7 +183,7 @@ public final class BasisSearch {
       double lhsBits =
           Arrays.stream(bits).mapToDouble(bit -> state.space.selectivityBits()[bit]).sum();
       repeatedLhsCount +=
-          bits.length >= MIN_REPEATED_LHS_SIZE && Math.pow(2, lhsBits) < (double) session.rowCount
+          bits.length >= MIN_REPEATED_LHS_SIZE && Math.pow(2, lhsBits) < (double) job.rowCount
               ? 1
               : 0;
       if (bits.length > 1 && pivots.add(bits[bits.length - 1])) {
@@ -181,9 +192,7 @@ public final class BasisSearch {
       }
     }
     return BUDGET_SHARE * wideBytes
-        + Math.min(repeatedLhsCount, MAX_REPEATED_LHS_COUNT)
-            * REPEATED_LHS_BYTES
-            * session.rowCount;
+        + Math.min(repeatedLhsCount, MAX_REPEATED_LHS_COUNT) * REPEATED_LHS_BYTES * job.rowCount;
   }
 
   private static List<Item> listUnsupportedItems(List<Check> checks) {

@@ -63,7 +63,7 @@ public final class FingerprintValidator {
     this.state = state;
     this.sample = sample;
     this.streams = streams;
-    evidence = new SampleEvidence(session, state.space, sample);
+    evidence = new SampleEvidence(session, session.table, state.space, sample);
     planner = new BasisPlanner(session, state, evidence, this, sample.getRowCount());
     fingerprints = new FingerprintShuffler(session, shuffler);
     witnesses = new WitnessCollector(session, state, shuffler, streams);

@@ -1,6 +1,6 @@
 package dev.keymine.engine.search.fingerprint.driver;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.search.state.SearchSpace;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.ColumnSet;
@@ -53,7 +53,7 @@ final class NearDuplicateProber {
   private static final double PRIOR_IDENTIFIER_DIFFERENCE_RATE = 0.5;
   private static final double PRIOR_PAIR_COUNT = 16;
 
-  private final ClusterSession session;
+  private final JobContext job;
   private final SearchState state;
   private final SearchSpace space;
   private final FingerprintValidator validator;
@@ -71,13 +71,13 @@ final class NearDuplicateProber {
   private int overflowCount;
   private int unproductiveRoundCount;
 
-  NearDuplicateProber(ClusterSession session, SearchState state, FingerprintValidator validator) {
-    this.session = session;
+  NearDuplicateProber(JobContext job, SearchState state, FingerprintValidator validator) {
+    this.job = job;
     this.state = state;
     this.validator = validator;
     space = state.space;
     columns = state.universe.without(ItemBlock.KEY_BIT).minus(space.uniqueColumns());
-    selectivity = new ProbeSelectivity(state, validator.getEvidence(), session.rowCount);
+    selectivity = new ProbeSelectivity(state, validator.getEvidence(), job.rowCount);
     determinants.addAll(Collections.nCopies(space.getBitCount(), space.getEmptySet()));
     for (int bit : columns.toArray()) {
       for (int determined : space.closures().get(bit).toArray()) {
@@ -149,7 +149,7 @@ final class NearDuplicateProber {
       return false;
     }
     int knownCount = nearDuplicates.size();
-    session.statistics.addCount("probes", checks.size());
+    job.statistics.addCount("probes", checks.size());
     var _ = validator.runChecks(checks);
     probedLhsList.removeAll(listProbedLhs());
     overflowedLhsList.addAll(probedLhsList);
@@ -161,7 +161,7 @@ final class NearDuplicateProber {
         unproductiveRoundCount > 0 && !candidates.isEmpty()
             ? MAX_TOLERATED_COLLISION_BITS
             : toleratedBits;
-    session.log.logDetail(() ->
+    job.log.logDetail(() ->
         "probes lhs=%s candidates=%d near_duplicates=%d overflows=%d"
             .formatted(
                 checks.stream().map(check -> check.item().lhs()).toList(),

@@ -1,7 +1,8 @@
 package dev.keymine.engine.search.level.driver;
 
 import dev.keymine.common.Futures;
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.cluster.WorkerRegistry;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
@@ -37,7 +38,8 @@ final class CandidateLister {
   /** The cover is compacted first if this fraction of it is new. */
   private static final int COMPACTION_DIVISOR = 4;
 
-  private final ClusterSession session;
+  private final JobContext job;
+  private final WorkerRegistry workers;
   private final SearchState state;
   private final int level;
   private final ColumnSet empty;
@@ -48,8 +50,9 @@ final class CandidateLister {
   /** The sets that the cover had received at its last compaction here. */
   private long compactedSetCount;
 
-  CandidateLister(ClusterSession session, SearchState state, int level) {
-    this.session = session;
+  CandidateLister(JobContext job, WorkerRegistry workers, SearchState state, int level) {
+    this.job = job;
+    this.workers = workers;
     this.state = state;
     this.level = level;
     empty = state.space.getEmptySet();
@@ -77,8 +80,8 @@ final class CandidateLister {
         Math.min(
             Math.min(
                 Math.ceilDiv(state.getBatchSize(), LIST_COPY_COUNT),
-                MIN_LIMIT + CANDIDATES_PER_ROW * session.rowCount),
-            session.workers.getMinMemoryBudget().totalBytes()
+                MIN_LIMIT + CANDIDATES_PER_ROW * job.rowCount),
+            workers.getMinMemoryBudget().totalBytes()
                 / POOL_BYTES_PER_CANDIDATE_WORD
                 / empty.words().length);
     if (COMPACTION_DIVISOR * (state.getAddedSetCount() - compactedSetCount)
@@ -94,7 +97,7 @@ final class CandidateLister {
     AtomicLong freeCount = new AtomicLong(limit);
     Futures.mapConcurrently(
             parts.subList(1, parts.size()).reversed(),
-            session.compute.getThreadCount(),
+            job.compute.getThreadCount(),
             part -> listPart(part, freeCount))
         .forEach(open::addAll);
     return freeCount.get() < 0 ? null : open;
@@ -106,16 +109,15 @@ final class CandidateLister {
       return List.of();
     }
     Candidates found =
-        CandidateEnumerator.enumerateCandidates(
-            state.cover, part, freeCount.get(), session.compute);
+        CandidateEnumerator.enumerateCandidates(state.cover, part, freeCount.get(), job.compute);
     ItemBlock items = found.items();
-    session.statistics.addCount("enumerated_candidates", items.size());
+    job.statistics.addCount("enumerated_candidates", items.size());
     if (freeCount.addAndGet(found.overflowed() ? Integer.MIN_VALUE : -items.size()) < 0) {
       return List.of();
     }
     List<List<Item>> slices =
         new ArrayList<>(Collections.nCopies(Math.ceilDiv(items.size(), SLICE_SIZE), List.of()));
-    session.compute.runAll(slices.size(), i -> slices.set(i, selectOpen(items, i * SLICE_SIZE)));
+    job.compute.runAll(slices.size(), i -> slices.set(i, selectOpen(items, i * SLICE_SIZE)));
     return slices.stream().flatMap(List::stream).toList();
   }
 

@@ -59,10 +59,14 @@ public final class LevelBoundedSearch {
     this.level = level;
     agreeSets = new AgreeSetBuffer(state);
     narrow = new NarrowRoutes(session, state, validator);
-    rules = new NearRuleFinder(session, state, validator);
-    lister = new CandidateLister(session, state, level);
+    rules = new NearRuleFinder(session, session.table, session.stages, state, validator);
+    lister = new CandidateLister(session, session.workers, state, level);
     planner =
-        new RoutePlanner(state, sample, new StreamFactory(session, state.space), session.rowCount);
+        new RoutePlanner(
+            state,
+            sample,
+            new StreamFactory(session, session.table, state.space),
+            session.rowCount);
     search = createSearch(shuffler);
   }
 
@@ -127,7 +131,7 @@ public final class LevelBoundedSearch {
   /** Finishes the bounded pass if one reducer holds all rows, and otherwise refutes on a sample. */
   private void searchOnOneReducer() {
     Route route = createRoot();
-    RouteShuffler rows = new RouteShuffler(session, state, sample, shuffler);
+    RouteShuffler rows = new RouteShuffler(session, session.table, state, sample, shuffler);
     double rowCount = (double) session.rowCount;
     double tableBytes = rowCount * rows.getWideBytes(route);
     double fittingShare = shuffler.getWaveCapacityBytes() / tableBytes;
@@ -196,7 +200,9 @@ public final class LevelBoundedSearch {
         undecided.addAll(remainder.undecided());
         if (remainder.heavyRows() != null) {
           session.statistics.addCount("heavy_routes", 1);
-          unrouted.add(MinorityRowSearch.reduceRoute(session, state, remainder.heavyRows()));
+          unrouted.add(
+              MinorityRowSearch.reduceRoute(
+                  session, session.table, session.stages, state, remainder.heavyRows()));
         }
       }
     }
@@ -213,6 +219,10 @@ public final class LevelBoundedSearch {
 
   private RouteSearch createSearch(Shuffler slot) {
     return new RouteSearch(
-        session, state, level, new RouteShuffler(session, state, sample, slot), agreeSets);
+        session,
+        state,
+        level,
+        new RouteShuffler(session, session.table, state, sample, slot),
+        agreeSets);
   }
 }

@@ -1,6 +1,8 @@
 package dev.keymine.engine.search.level.driver;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodedTable;
+import dev.keymine.engine.driver.JobContext;
+import dev.keymine.engine.driver.StageRunner;
 import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintCheck;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
@@ -45,7 +47,9 @@ final class MinorityRowSearch {
   /** The usual RHS of a group is the most frequent among this many rows of each holder. */
   private static final int VOTE_COUNT = 3;
 
-  private final ClusterSession session;
+  private final JobContext job;
+  private final EncodedTable table;
+  private final StageRunner stages;
   private final SearchState state;
   private final int rhsBit;
   private final List<BucketFilter> scope;
@@ -54,26 +58,32 @@ final class MinorityRowSearch {
   private final int[] columnIndexes;
 
   private MinorityRowSearch(
-      ClusterSession session,
+      JobContext job,
+      EncodedTable table,
+      StageRunner stages,
       SearchState state,
       List<BucketFilter> scope,
       ShuffleKey lhs,
       long[] lhsValues,
       int rhsBit) {
     this.scope = scope;
-    this.session = session;
+    this.job = job;
+    this.table = table;
+    this.stages = stages;
     this.state = state;
     this.rhsBit = rhsBit;
     this.lhs = lhs;
     this.lhsValues = lhsValues;
     columnIndexes =
         state.space.getRepresentatives(
-            state.universe.without(ItemBlock.KEY_BIT), session.table.getEncoding());
+            state.universe.without(ItemBlock.KEY_BIT), table.getEncoding());
   }
 
   /** Returns whether {@code lhs -> rhsBit} is decided, or else has too many violations. */
   static boolean decideRule(
-      ClusterSession session,
+      JobContext job,
+      EncodedTable table,
+      StageRunner stages,
       SearchState state,
       FingerprintValidator validator,
       ColumnSet lhs,
@@ -84,7 +94,9 @@ final class MinorityRowSearch {
         check.isVerified()
             || (!check.hasOverflowed()
                 && new MinorityRowSearch(
-                        session,
+                        job,
+                        table,
+                        stages,
                         state,
                         List.of(),
                         check.getPlan().key(),
@@ -100,7 +112,8 @@ final class MinorityRowSearch {
   /**
    * Decides the most common right-hand sides of a route of heavy rows, and returns the rest of it.
    */
-  static Route reduceRoute(ClusterSession session, SearchState state, Route route) {
+  static Route reduceRoute(
+      JobContext job, EncodedTable table, StageRunner stages, SearchState state, Route route) {
     int[] counts = new int[state.space.getBitCount()];
     for (Item item : route.candidates()) {
       Arrays.stream(Route.reduceRhs(state, item.rhs()).toArray()).forEach(bit -> counts[bit]++);
@@ -115,9 +128,10 @@ final class MinorityRowSearch {
     if (rhsBits.isEmpty()) {
       return route;
     }
-    ShuffleKey key = new StreamFactory(session, state.space).createRouteKey(route.columns());
+    ShuffleKey key = new StreamFactory(job, table, state.space).createRouteKey(route.columns());
     long[] values =
-        new MinorityRowSearch(session, state, route.scope(), key, new long[0], rhsBits.getFirst())
+        new MinorityRowSearch(
+                job, table, stages, state, route.scope(), key, new long[0], rhsBits.getFirst())
             .findMinorityRows(null, 0).stream()
                 .flatMap(reply -> reply.otherLhsValues().stream())
                 .mapToLong(Long::longValue)
@@ -126,10 +140,10 @@ final class MinorityRowSearch {
     ColumnSet openRhs = state.universe;
     for (int rhsBit : rhsBits) {
       if (openRhs.contains(rhsBit)
-          && new MinorityRowSearch(session, state, route.scope(), key, values, rhsBit)
+          && new MinorityRowSearch(job, table, stages, state, route.scope(), key, values, rhsBit)
               .addViolations()) {
         openRhs = openRhs.minus(state.space.closures().get(rhsBit));
-        session.statistics.addCount("reduced_routes", 1);
+        job.statistics.addCount("reduced_routes", 1);
       }
     }
     List<Item> open = new ArrayList<>();
@@ -151,14 +165,14 @@ final class MinorityRowSearch {
     double pairCount = 0;
     for (Row minorityRow : minorityRows) {
       // Such a row would have to be told from itself.
-      if (session.options.nullsDistinct() && getRhsCode(minorityRow) == CodeSource.NULL_CODE) {
+      if (job.options.nullsDistinct() && getRhsCode(minorityRow) == CodeSource.NULL_CODE) {
         return false;
       }
       pairCount +=
           (double) votes.stream().mapToLong(reply -> reply.groupSizes()[minorityRow.group()]).sum();
     }
     return minorityRows.size() <= MAX_MINORITY_ROW_COUNT
-        && pairCount <= (double) MAX_PAIRS_PER_TABLE_ROW * session.rowCount
+        && pairCount <= (double) MAX_PAIRS_PER_TABLE_ROW * job.rowCount
         && (minorityRows.isEmpty() || compareMinorityRows(minorityRows));
   }
 
@@ -174,7 +188,7 @@ final class MinorityRowSearch {
       }
     }
     // Two NULLs that equal nothing violate the rule, so NULL cannot be usual.
-    long unequalCode = session.options.nullsDistinct() ? CodeSource.NULL_CODE : -1;
+    long unequalCode = job.options.nullsDistinct() ? CodeSource.NULL_CODE : -1;
     return Arrays.stream(codes).map(code -> code == unequalCode ? -1 : code).toArray();
   }
 
@@ -202,25 +216,25 @@ final class MinorityRowSearch {
       agreeSets.addSets(reply.witnesses().agreeSets());
     }
     agreeSets.flushSets();
-    session.statistics.addCount("deviant_rows", minorityRows.size());
+    job.statistics.addCount("deviant_rows", minorityRows.size());
     return replies.stream().allMatch(Comparison::complete);
   }
 
   private <R extends ScanReceipt> List<R> scanTable(Function<Groups, Request<R>> createRequest) {
-    return session.stages.scanTable(splitIds -> createRequest.apply(createGroups(splitIds)));
+    return stages.scanTable(splitIds -> createRequest.apply(createGroups(splitIds)));
   }
 
   private Groups createGroups(int[] splitIds) {
     return new Groups(
-        session.tag,
-        session.table.getDataId(),
+        job.tag,
+        table.getDataId(),
         splitIds,
         scope,
         lhs,
         lhsValues,
         rhsBit,
         columnIndexes,
-        session.options.nullsDistinct());
+        job.options.nullsDistinct());
   }
 
   private long getRhsCode(Row row) {

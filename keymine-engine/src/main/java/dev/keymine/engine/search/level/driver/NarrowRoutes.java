@@ -1,6 +1,6 @@
 package dev.keymine.engine.search.level.driver;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.search.fingerprint.driver.Check;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
@@ -14,7 +14,7 @@ final class NarrowRoutes {
   /** A check costs as much as this many bytes of a route, with the round that it may add. */
   private static final int CHECK_BYTES = 5;
 
-  private final ClusterSession session;
+  private final JobContext job;
   private final SearchState state;
   private final FingerprintValidator validator;
 
@@ -23,8 +23,8 @@ final class NarrowRoutes {
   /** Cleared if hash collisions keep the checks from deciding anything. */
   private boolean productive = true;
 
-  NarrowRoutes(ClusterSession session, SearchState state, FingerprintValidator validator) {
-    this.session = session;
+  NarrowRoutes(JobContext job, SearchState state, FingerprintValidator validator) {
+    this.job = job;
     this.state = state;
     this.validator = validator;
   }
@@ -35,12 +35,11 @@ final class NarrowRoutes {
    */
   boolean replaceRoute(Route route, double rowBytes) {
     boolean allowed =
-        session.config.shuffleMode() != SearchConfig.ShuffleMode.WIDE
-            || Double.isInfinite(rowBytes);
+        job.config.shuffleMode() != SearchConfig.ShuffleMode.WIDE || Double.isInfinite(rowBytes);
     if (!productive || !allowed || (double) CHECK_BYTES * route.candidates().size() > rowBytes) {
       return false;
     }
-    session.statistics.addCount("replaced_routes", 1);
+    job.statistics.addCount("replaced_routes", 1);
     for (Item item : route.candidates()) {
       Item basis = new Item(item.lhs(), Route.reduceRhs(state, item.rhs()));
       checks.add(validator.createCheck(basis, /* tentative= */ false));

@@ -1,7 +1,9 @@
 package dev.keymine.engine.search.level.driver;
 
 import dev.keymine.common.Futures;
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodedTable;
+import dev.keymine.engine.driver.JobContext;
+import dev.keymine.engine.driver.StageRunner;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.ColumnSet;
@@ -34,7 +36,9 @@ final class NearRuleFinder {
   /** The sample says too little about a less selective RHS. */
   private static final double MIN_RHS_BITS = 0.5;
 
-  private final ClusterSession session;
+  private final JobContext job;
+  private final EncodedTable table;
+  private final StageRunner stages;
   private final SearchState state;
   private final FingerprintValidator validator;
   private final Set<Rule> inspectedRules = new HashSet<>();
@@ -42,8 +46,15 @@ final class NearRuleFinder {
 
   private record Rule(ColumnSet lhs, int rhsBit) {}
 
-  NearRuleFinder(ClusterSession session, SearchState state, FingerprintValidator validator) {
-    this.session = session;
+  NearRuleFinder(
+      JobContext job,
+      EncodedTable table,
+      StageRunner stages,
+      SearchState state,
+      FingerprintValidator validator) {
+    this.job = job;
+    this.table = table;
+    this.stages = stages;
     this.state = state;
     this.validator = validator;
   }
@@ -77,8 +88,8 @@ final class NearRuleFinder {
       return false;
     }
     boolean decided =
-        MinorityRowSearch.decideRule(session, state, validator, rule.lhs, rule.rhsBit);
-    session.log.logDetail(() -> "near %s decided=%b".formatted(rule, decided));
+        MinorityRowSearch.decideRule(job, table, stages, state, validator, rule.lhs, rule.rhsBit);
+    job.log.logDetail(() -> "near %s decided=%b".formatted(rule, decided));
     if (!decided) {
       failedRhsBits.add(rule.rhsBit);
     }
@@ -94,7 +105,7 @@ final class NearRuleFinder {
       int[] bits = item.lhs().toArray();
       double lhsBits =
           Arrays.stream(bits).mapToDouble(bit -> state.space.selectivityBits()[bit]).sum();
-      if (item.isKey() || Math.pow(2, lhsBits) > (double) session.rowCount) {
+      if (item.isKey() || Math.pow(2, lhsBits) > (double) job.rowCount) {
         continue;
       }
       for (int rhsBit : Route.reduceRhs(state, item.rhs()).without(ItemBlock.KEY_BIT).toArray()) {

@@ -68,7 +68,7 @@ final class ProjectedSearch {
     this.state = state;
     this.shuffler = shuffler;
     this.route = route;
-    streams = new StreamFactory(session, state.space);
+    streams = new StreamFactory(session, session.table, state.space);
     wideColumns = streams.getWideColumns(route.columns());
     basis = route.replaceCandidates(route.candidates().stream().map(this::reduceItem).toList());
   }

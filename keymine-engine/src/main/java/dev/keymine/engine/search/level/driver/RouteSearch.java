@@ -53,7 +53,7 @@ final class RouteSearch {
     this.state = state;
     this.level = level;
     this.shuffler = shuffler;
-    streams = new StreamFactory(session, state.space);
+    streams = new StreamFactory(session, session.table, state.space);
   }
 
   /** Refutes candidates on the whole rows of a {@code share} of the buckets. */

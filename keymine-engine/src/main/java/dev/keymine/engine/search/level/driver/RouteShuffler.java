@@ -1,6 +1,7 @@
 package dev.keymine.engine.search.level.driver;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodedTable;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.search.region.driver.RegionSearch;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
@@ -42,7 +43,8 @@ final class RouteShuffler {
   /** With one seed, the shuffles of a route have the same buckets. */
   private static final long ROUTE_SEED = 0x5DEECE66DL;
 
-  private final ClusterSession session;
+  private final JobContext job;
+  private final EncodedTable table;
   private final SearchState state;
   private final RowSample sample;
   private final Shuffler slot;
@@ -56,18 +58,20 @@ final class RouteShuffler {
    */
   record Rows(List<Route> routes, double[] rowCounts) {}
 
-  RouteShuffler(ClusterSession session, SearchState state, RowSample sample, Shuffler slot) {
-    this.session = session;
+  RouteShuffler(
+      JobContext job, EncodedTable table, SearchState state, RowSample sample, Shuffler slot) {
+    this.job = job;
+    this.table = table;
     this.state = state;
     this.sample = sample;
     this.slot = slot;
-    streams = new StreamFactory(session, state.space);
+    streams = new StreamFactory(job, table, state.space);
   }
 
   /** Returns the estimated rows of each bucket of {@code route}. All are positive. */
   double[] estimateBuckets(Route route) {
-    double tableBytes = session.rowCount * getWideBytes(route);
-    int reducerCount = slot.chooseReducerCount((double) session.rowCount, tableBytes);
+    double tableBytes = job.rowCount * getWideBytes(route);
+    int reducerCount = slot.chooseReducerCount((double) job.rowCount, tableBytes);
     return estimateBuckets(
         route, Math.max(MIN_BUCKET_COUNT, slot.chooseBucketCount(tableBytes, reducerCount)));
   }
@@ -86,8 +90,7 @@ final class RouteShuffler {
     boolean[] whole = new boolean[rowCounts.length];
     double[] selected = new double[rowCounts.length];
     double limit =
-        Math.max(
-            (double) session.config.minHeavyRowCount(), MAX_PILOT_BUCKET_SHARE * session.rowCount);
+        Math.max((double) job.config.minHeavyRowCount(), MAX_PILOT_BUCKET_SHARE * job.rowCount);
     for (int i = 0; i < selected.length; i++) {
       whole[i] = !sampled[i] && rowCounts[i] <= limit && i < share * selected.length;
       selected[i] = whole[i] ? rowCounts[i] : sampled[i] ? rowCounts[i] / divisor : 0;
@@ -107,7 +110,7 @@ final class RouteShuffler {
    */
   private boolean[] selectFrequentBuckets(Route route, double[] rowCounts) {
     double minCount = FREQUENT_BUCKET_FACTOR * Arrays.stream(rowCounts).average().orElse(0);
-    double maxCount = (double) session.rowCount / MAX_SAMPLED_BUCKET_COUNT;
+    double maxCount = (double) job.rowCount / MAX_SAMPLED_BUCKET_COUNT;
     List<Integer> buckets =
         IntStream.range(0, rowCounts.length)
             .filter(i -> rowCounts[i] > minCount && rowCounts[i] <= maxCount)
@@ -120,7 +123,7 @@ final class RouteShuffler {
             .mapToDouble(bit -> state.space.selectivityBits()[bit])
             .sum();
     double agreement =
-        buckets.stream().mapToDouble(i -> Math.pow(rowCounts[i] / session.rowCount, 2)).sum();
+        buckets.stream().mapToDouble(i -> Math.pow(rowCounts[i] / job.rowCount, 2)).sum();
     boolean[] sampled = new boolean[rowCounts.length];
     buckets.forEach(i -> sampled[i] = 3 * agreement > Math.pow(2, -bits));
     return sampled;
@@ -141,13 +144,12 @@ final class RouteShuffler {
    */
   @Nullable BucketFilter removeHeavyBuckets(Route route, double[] rowCounts) {
     double recordBytes = getWideBytes(route);
-    SkewPolicy skew =
-        new SkewPolicy(session.rowCount, rowCounts.length, session.config.minHeavyRowCount());
+    SkewPolicy skew = new SkewPolicy(job.rowCount, rowCounts.length, job.config.minHeavyRowCount());
     double limit =
         route.columns().size() == 1
             ? skew.computeBalancedLimit(
                 slot.getWaveCapacityBytes() / recordBytes,
-                slot.chooseReducerCount((double) session.rowCount, session.rowCount * recordBytes))
+                slot.chooseReducerCount((double) job.rowCount, job.rowCount * recordBytes))
             : skew.computeMemoryLimit(slot.getMemoryCapacityBytes() / recordBytes);
     if (Arrays.stream(rowCounts).allMatch(rowCount -> rowCount <= limit)) {
       return null;
@@ -164,8 +166,7 @@ final class RouteShuffler {
   Projection createProjection(ColumnSet columns) {
     int[] codeBits = new int[state.space.getBitCount()];
     int[] columnIndexes = streams.getColumnIndexes(state.universe.without(ItemBlock.KEY_BIT));
-    System.arraycopy(
-        session.table.getCodeBits(columnIndexes), 0, codeBits, 1, columnIndexes.length);
+    System.arraycopy(table.getCodeBits(columnIndexes), 0, codeBits, 1, columnIndexes.length);
     int[] widths = new int[codeBits.length];
     Arrays.setAll(widths, column -> columns.contains(column) ? codeBits[column] : 0);
     return new Projection(widths, codeBits);
@@ -181,7 +182,7 @@ final class RouteShuffler {
         rows.routes.stream()
             .map(part ->
                 new StreamPlan(
-                    createKey(route), layout, part.scope(), session.options.nullsDistinct(), null))
+                    createKey(route), layout, part.scope(), job.options.nullsDistinct(), null))
             .toList();
     double[] rowCounts = rows.rowCounts;
     double rowCount = Arrays.stream(rowCounts).sum();

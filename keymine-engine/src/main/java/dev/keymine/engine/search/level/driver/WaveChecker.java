@@ -1,7 +1,7 @@
 package dev.keymine.engine.search.level.driver;
 
 import dev.keymine.common.Futures;
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.search.level.protocol.CheckCandidates;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.shuffle.driver.Wave;
@@ -25,7 +25,7 @@ final class WaveChecker {
   /** The most reports of a reducer for one wave, beyond one for each dependency. */
   private static final int MAX_REPORT_COUNT = 1 << 19;
 
-  private final ClusterSession session;
+  private final JobContext job;
   private final SearchState state;
   private final Route route;
   private final ColumnSet sentColumns;
@@ -37,13 +37,13 @@ final class WaveChecker {
   private final Map<Integer, ColumnSet> abandonedRhs = new HashMap<>();
 
   WaveChecker(
-      ClusterSession session,
+      JobContext job,
       SearchState state,
       Route route,
       ColumnSet sentColumns,
       Projection projection,
       ToIntFunction<Item> pairLimit) {
-    this.session = session;
+    this.job = job;
     this.state = state;
     this.route = route;
     this.sentColumns = sentColumns;
@@ -55,7 +55,7 @@ final class WaveChecker {
             .getEmptySet()
             .with(
                 Arrays.stream(sentColumns.toArray())
-                    .filter(column -> session.options.nullsDistinct() && projection.isExact(column))
+                    .filter(column -> job.options.nullsDistinct() && projection.isExact(column))
                     .toArray());
     path = state.space.computeClosure(route.columns());
     List<Item> items = new ArrayList<>();
@@ -127,7 +127,7 @@ final class WaveChecker {
             sentColumns,
             widths,
             distinctNullColumns,
-            session.config.validation().chunkRowCount(),
+            job.config.validation().chunkRowCount(),
             pairLimits,
             totalLimit,
             report);
@@ -136,7 +136,7 @@ final class WaveChecker {
             indexes,
             (_, rows) ->
                 new CheckCandidates(
-                    session.tag,
+                    job.tag,
                     rows.getInput(stream),
                     rows.getRecordCount(stream),
                     maxRowCount,
@@ -148,8 +148,8 @@ final class WaveChecker {
             reply.abandonedIndexes()[i], ColumnSet.read(reply.abandonedRhs(), i), ColumnSet::union);
       }
     }
-    session.statistics.addCount("candidate_rounds", 1);
-    session.log.logDetail(() ->
+    job.statistics.addCount("candidate_rounds", 1);
+    job.log.logDetail(() ->
         "candidates=%d route=%s record_bytes=%d report=%s work=%d reports=%d abandoned=%d"
             .formatted(
                 candidates.size(),

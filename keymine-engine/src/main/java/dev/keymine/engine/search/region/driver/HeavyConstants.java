@@ -1,6 +1,8 @@
 package dev.keymine.engine.search.region.driver;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodedTable;
+import dev.keymine.engine.driver.JobContext;
+import dev.keymine.engine.driver.StageRunner;
 import dev.keymine.engine.search.region.protocol.MeasureGroups;
 import dev.keymine.engine.search.region.round.RegionTask;
 import dev.keymine.engine.search.state.SearchSpace;
@@ -21,7 +23,12 @@ import java.util.stream.IntStream;
 record HeavyConstants(ColumnSet columns, boolean hasLightValues) {
   /** Tests {@code candidates} on the rows of {@code task}, whose last filter has the buckets. */
   static HeavyConstants findConstants(
-      ClusterSession session, SearchSpace space, RegionTask task, ColumnSet candidates) {
+      JobContext job,
+      EncodedTable table,
+      StageRunner stages,
+      SearchSpace space,
+      RegionTask task,
+      ColumnSet candidates) {
     BucketFilter heavy = task.scope().getLast();
     long bucketCount =
         IntStream.range(0, heavy.selectedBuckets().length)
@@ -31,30 +38,35 @@ record HeavyConstants(ColumnSet columns, boolean hasLightValues) {
       return new HeavyConstants(space.getEmptySet(), false);
     }
     Map<Long, long[]> codesByKey =
-        scanTable(session, task, space.getRepresentatives(candidates, session.table.getEncoding()));
+        scanTable(
+            job, table, stages, task, space.getRepresentatives(candidates, table.getEncoding()));
     ColumnSet columns = space.getEmptySet();
     int[] bits = candidates.toArray();
     for (int i = 0; i < bits.length && codesByKey.size() <= MeasureGroups.MAX_GROUP_COUNT; i++) {
       int field = i;
-      if (codesByKey.values().stream().allMatch(codes -> isAgreement(session, codes[field]))) {
+      if (codesByKey.values().stream().allMatch(codes -> isAgreement(job, codes[field]))) {
         columns = columns.with(bits[i]);
       }
     }
     return new HeavyConstants(columns, codesByKey.size() > bucketCount);
   }
 
-  private static boolean isAgreement(ClusterSession session, long code) {
+  private static boolean isAgreement(JobContext job, long code) {
     return code != MeasureGroups.VARYING
-        && !(session.options.nullsDistinct() && code == CodeSource.NULL_CODE);
+        && !(job.options.nullsDistinct() && code == CodeSource.NULL_CODE);
   }
 
   private static Map<Long, long[]> scanTable(
-      ClusterSession session, RegionTask task, int[] columnIndexes) {
+      JobContext job,
+      EncodedTable table,
+      StageRunner stages,
+      RegionTask task,
+      int[] columnIndexes) {
     List<MeasureGroups.Reply> replies =
-        session.stages.scanTable(splitIds ->
+        stages.scanTable(splitIds ->
             new MeasureGroups(
-                session.tag,
-                session.table.getDataId(),
+                job.tag,
+                table.getDataId(),
                 splitIds,
                 task.scope(),
                 task.scope().getLast().key(),

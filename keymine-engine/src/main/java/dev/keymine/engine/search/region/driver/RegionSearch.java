@@ -42,7 +42,7 @@ public final class RegionSearch {
     this.session = session;
     this.state = state;
     this.shuffler = shuffler;
-    streams = new StreamFactory(session, state.space);
+    streams = new StreamFactory(session, session.table, state.space);
     narrow = new FingerprintValidator(session, state, sample, shuffler, streams);
     wide = new RegionTaskShuffler(session, state, sample, narrow);
   }

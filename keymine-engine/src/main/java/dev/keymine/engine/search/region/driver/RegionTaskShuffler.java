@@ -65,7 +65,7 @@ final class RegionTaskShuffler {
     this.state = state;
     this.sample = sample;
     this.narrow = narrow;
-    streams = new StreamFactory(session, state.space);
+    streams = new StreamFactory(session, session.table, state.space);
   }
 
   /**
@@ -108,7 +108,8 @@ final class RegionTaskShuffler {
     ColumnSet candidates = selectConstantCandidates(task.region(), gains);
     if (savesSplits(task.region(), candidates)) {
       HeavyConstants constants =
-          HeavyConstants.findConstants(session, state.space, heavyTask, candidates);
+          HeavyConstants.findConstants(
+              session, session.table, session.stages, state.space, heavyTask, candidates);
       if (!constants.columns().equals(candidates)
           && constants.hasLightValues()
           && refinementCount < MAX_REFINEMENT_COUNT) {

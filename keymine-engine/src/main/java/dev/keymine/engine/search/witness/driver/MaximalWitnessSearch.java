@@ -1,6 +1,8 @@
 package dev.keymine.engine.search.witness.driver;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodedTable;
+import dev.keymine.engine.driver.JobContext;
+import dev.keymine.engine.driver.StageRunner;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.witness.protocol.FindWitnesses;
 import dev.keymine.lattice.CandidateSampler;
@@ -54,7 +56,8 @@ public final class MaximalWitnessSearch {
   private static final int MIN_DIFFERENCE_LIMIT = 2;
   private static final int MAX_DIFFERENCE_LIMIT = 8;
 
-  private final ClusterSession session;
+  private final JobContext job;
+
   private final SearchState state;
   private final WitnessClient client;
   private final ColumnSet columns;
@@ -83,11 +86,17 @@ public final class MaximalWitnessSearch {
 
   private record Draw(Target target, FindWitnesses.Query query) {}
 
-  public MaximalWitnessSearch(ClusterSession session, SearchState state, ColumnSet identifiers) {
+  public MaximalWitnessSearch(
+      JobContext job,
+      EncodedTable table,
+      StageRunner stages,
+      SearchState state,
+      ColumnSet identifiers) {
     this.identifiers = identifiers;
-    this.session = session;
+    this.job = job;
+
     this.state = state;
-    client = new WitnessClient(session, state);
+    client = new WitnessClient(job, table, stages, state);
     columns = client.columns;
     determinants =
         new ArrayList<>(Collections.nCopies(state.space.getBitCount(), state.space.getEmptySet()));
@@ -116,14 +125,14 @@ public final class MaximalWitnessSearch {
       rowBits +=
           identifiers.containsAll(determinants.get(bit)) ? state.space.selectivityBits()[bit] : 0;
     }
-    double pairCountBits = 2 * Math.log((double) session.rowCount) / Math.log(2);
+    double pairCountBits = 2 * Math.log((double) job.rowCount) / Math.log(2);
     return rowBits < 2 * pairCountBits;
   }
 
   /** Returns whether close pairs were found. */
   public boolean addWitnesses() {
     if (columns.size()
-        < (session.rowCount < MIN_LARGE_ROW_COUNT ? MIN_COLUMN_COUNT : MIN_LARGE_COLUMN_COUNT)) {
+        < (job.rowCount < MIN_LARGE_ROW_COUNT ? MIN_COLUMN_COUNT : MIN_LARGE_COLUMN_COUNT)) {
       return false;
     }
     int pilotRowCount = expectsClosePairs() ? LARGE_PILOT_ROW_COUNT : SMALL_PILOT_ROW_COUNT;
@@ -138,7 +147,7 @@ public final class MaximalWitnessSearch {
       runRound(drawQueries(Math.max(MIN_ROUND_QUERY_COUNT, targets.size())), Integer.MAX_VALUE);
       targets.removeIf(target -> target.missCount >= MAX_MISS_COUNT);
     }
-    state.cover.compactSets(session.compute);
+    state.cover.compactSets(job.compute);
     return true;
   }
 
@@ -214,7 +223,7 @@ public final class MaximalWitnessSearch {
       target.missCount = close[i] ? 0 : target.missCount + 1;
       closeCount += close[i] ? 1 : 0;
     }
-    session.statistics.addCount("close_witnesses", closeCount);
+    job.statistics.addCount("close_witnesses", closeCount);
     return closeCount > 0;
   }
 

@@ -1,6 +1,8 @@
 package dev.keymine.engine.search.witness.driver;
 
-import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodedTable;
+import dev.keymine.engine.driver.JobContext;
+import dev.keymine.engine.driver.StageRunner;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.witness.protocol.FindWitnesses;
 import dev.keymine.lattice.ColumnSet;
@@ -10,37 +12,41 @@ import java.util.List;
 
 /** Asks all shard holders for maximal witnesses, and adds them to the cover. */
 final class WitnessClient {
-  private final ClusterSession session;
+  private final JobContext job;
+  private final EncodedTable table;
+  private final StageRunner stages;
   private final SearchState state;
 
   /** The bits on which two rows may agree. */
   final ColumnSet columns;
 
-  WitnessClient(ClusterSession session, SearchState state) {
-    this.session = session;
+  WitnessClient(JobContext job, EncodedTable table, StageRunner stages, SearchState state) {
+    this.job = job;
+    this.table = table;
+    this.stages = stages;
     this.state = state;
     columns = state.universe.without(ItemBlock.KEY_BIT).minus(state.space.uniqueColumns());
   }
 
   /** Runs {@code queries} on at most {@code maxRowCount} rows of each worker. */
   List<FindWitnesses.Reply> runQueries(List<FindWitnesses.Query> queries, int maxRowCount) {
-    int[] columnIndexes = state.space.getRepresentatives(columns, session.table.getEncoding());
+    int[] columnIndexes = state.space.getRepresentatives(columns, table.getEncoding());
     List<FindWitnesses.Reply> replies =
-        session.statistics.measureTime(
+        job.statistics.measureTime(
             "witness_microseconds",
             () ->
-                session.stages.queryTable(shardIndexes ->
+                stages.queryTable(shardIndexes ->
                     new FindWitnesses(
-                        session.tag,
-                        session.table.getDataId(),
+                        job.tag,
+                        table.getDataId(),
                         shardIndexes,
                         columns,
                         columnIndexes,
-                        session.table.getCodeBits(columnIndexes),
-                        session.options.nullsDistinct(),
-                        Math.min(maxRowCount, session.config.witnessRowCount()),
+                        table.getCodeBits(columnIndexes),
+                        job.options.nullsDistinct(),
+                        Math.min(maxRowCount, job.config.witnessRowCount()),
                         queries)));
-    session.statistics.addCount("witness_queries", queries.size());
+    job.statistics.addCount("witness_queries", queries.size());
     SetList agreeSets = new SetList(columns.words().length);
     for (FindWitnesses.Reply reply : replies) {
       reply.agreeSets().forEach(agreeSet -> agreeSets.add(agreeSet.words()));
