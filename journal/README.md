@@ -78,6 +78,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [export-limits](export-limits.md) | Exports that keep all keys, and state their limits |
 | | [id-beside-name-with-typos](id-beside-name-with-typos.md) | The evidence for what an id determines |
 | Structure | [modules](modules.md) | Module boundaries |
+| | [cluster-model](cluster-model.md) | One model of workers, failures, placement and memory |
 | Testing | [planted-table](planted-table.md) | The planted table |
 | | [second-source](second-source.md) | A second source for billions of items |
 | | [history-test](history-test.md) | Checking the promises on real processes |

@@ -40,7 +40,6 @@ final class TableCopies {
   private final WorkerClient client;
   private final Transport transport;
   private final SplitPlacement placement;
-
   private final boolean enabled;
   private final Signal copiesFound = new Signal();
   private volatile @Nullable Thread copier;
@@ -62,7 +61,6 @@ final class TableCopies {
     this.client = client;
     this.transport = transport;
     this.placement = placement;
-
     enabled =
         job.engineConfig.persistCache()
             && !job.options.readsRowValues()

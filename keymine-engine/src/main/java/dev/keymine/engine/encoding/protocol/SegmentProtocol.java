@@ -20,7 +20,7 @@ public final class SegmentProtocol {
   /** Asks for a worker's shards and segments of an encoding, and protects them from eviction. */
   public record ListSplits(String encodingId) implements Request<StoredSplits> {}
 
-  /** Parts of one encoding on one worker. */
+  /** Splits of one encoding on one worker. */
   public record StoredSplits(String encodingId, List<Integer> splitIds) {}
 
   /** Makes a worker fetch a segment. The reply means that it is on disk, and verified there. */

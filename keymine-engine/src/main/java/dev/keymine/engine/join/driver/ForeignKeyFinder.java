@@ -7,7 +7,6 @@ import dev.keymine.api.result.ForeignKeyReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.cluster.FileLocator;
 import dev.keymine.engine.cluster.MemoryBudget;
 import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;

@@ -51,7 +51,6 @@ final class ValueShuffle {
   private final long scanId;
   private final List<TableSchema> schemas = new ArrayList<>();
   private final List<ValueScan.Source> sources = new ArrayList<>();
-
   private volatile List<CombineValues.Reply> receipts = List.of();
 
   /** The shards of the first of {@code tables} keep their indexes. */

@@ -205,7 +205,6 @@ final class RulePlan {
                 session.snapshot.shards().get(source.shardIndex()),
                 holderId,
                 file -> new EvaluateConditions(session.tag, schema, source.withFile(file), scopes));
-
     List<AddScopes.Source> sources = List.of(source.withMasks(evaluated.masks()));
     var _ =
         session.client.call(

@@ -51,7 +51,6 @@ public record BatchSender(WorkerContext context, SendRows request) {
     }
     AtomicInteger nextIndex = new AtomicInteger();
     AtomicLongArray sentBytes = new AtomicLongArray(reducerCount);
-
     try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
       memory.reserve(windows.size() * (IN_FLIGHT_BATCH_COUNT + 1L) * flushBytes);
       Futures.runForEach(

@@ -57,7 +57,6 @@ public final class MaximalWitnessSearch {
   private static final int MAX_DIFFERENCE_LIMIT = 8;
 
   private final JobContext job;
-
   private final SearchState state;
   private final WitnessClient client;
   private final ColumnSet columns;
@@ -94,7 +93,6 @@ public final class MaximalWitnessSearch {
       ColumnSet identifiers) {
     this.identifiers = identifiers;
     this.job = job;
-
     this.state = state;
     client = new WitnessClient(job, table, stages, state);
     columns = client.columns;
