@@ -20,7 +20,10 @@ class NextNightMutantsTest {
   private static final int MAX_SEED_COUNT = 40;
   private static final int CAUGHT_EXIT_STATUS = 42;
 
-  /** Replaces the only match of {@code pattern} in a class of the engine. */
+  /**
+   * Replaces the only match of {@code pattern} in a class of the engine, or of the module before
+   * the colon.
+   */
   enum Mutant {
     KEEPS_WITNESS_OF_DELETED_ROW(
         "incremental/worker/WitnessFilter", "!isDeleted.test\\(secondDigest\\)", "true"),
@@ -39,17 +42,19 @@ class NextNightMutantsTest {
     SPREADS_NEW_ROWS_TO_ONE_REDUCER(
         "incremental/worker/ScopedRows", "rowIds.forEach", "rowIds.stream().limit(1).forEach"),
     IGNORES_LOST_SETS_IN_CHECKS(
-        "discovery/knowledge/PairScope",
+        "search/state/PairScope",
         "selectRefutingSets\\(lostSets, item\\)\\[0].length == 0",
         "true"),
-    IGNORES_LOST_SETS_IN_REGIONS("validation/region/PairChecker", "i < lostSets.size", "i < 0");
+    IGNORES_LOST_SETS_IN_REGIONS("kernel:region/PairChecker", "i < lostSets.size", "i < 0");
 
-    private final String className;
+    private final String sourcePath;
     private final String pattern;
     private final String replacement;
 
     Mutant(String className, String pattern, String replacement) {
-      this.className = className;
+      String[] names = (className.contains(":") ? className : "engine:" + className).split(":", 2);
+      sourcePath =
+          "keymine-%1$s/src/main/java/dev/keymine/%1$s/%2$s.java".formatted(names[0], names[1]);
       this.pattern = pattern;
       this.replacement = replacement;
     }
@@ -60,11 +65,7 @@ class NextNightMutantsTest {
   void catchesMutant(Mutant mutant, @TempDir Path directory)
       throws IOException, InterruptedException {
     String classPath = System.getProperty("java.class.path");
-    Path original =
-        Path.of(
-            System.getProperty("keymine.root"),
-            "keymine-engine/src/main/java/dev/keymine/engine",
-            mutant.className + ".java");
+    Path original = Path.of(System.getProperty("keymine.root"), mutant.sourcePath);
     Matcher matcher = Pattern.compile(mutant.pattern).matcher(Files.readString(original));
     assertThat(matcher.results()).as("matches of %s in %s", mutant.pattern, original).hasSize(1);
     Path source =
