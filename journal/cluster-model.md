@@ -19,11 +19,11 @@ Counted in `keymine-engine/src/main`, at 966a3185 and after the change:
 | Lease loops | 2 | 1 | `PeriodicTask` |
 | Files that read the size of a pool or the heap directly | 38 | 14 | The pool's creators and caches, and the enumeration. Two of the 38 moved to the kernel module. The review's search found 43 |
 | Files that name `ClusterSession` | 85 | 58 | Classes that need three services or more, and the waves |
-| Lines | | 328 more | |
+| Lines | | 324 more | |
 
 **The guess of 600 fewer lines was wrong.** The records of failed workers were a field and a few lines each, and the reply fields about 15 lines each. The shared types need their own
 declarations and comments: `WorkerRegistry` has about 250 lines, and `MemoryBudget` 100. Passing a service instead of the session costs an import, a field, a parameter and an assignment.
-The model added 129 lines and the budget 114. The narrower constructors, with the simpler `RunOutcome`, added 85.
+The model added 129 lines and the budget 115. The narrower constructors, with the simpler `RunOutcome`, added 80.
 
 ## Where the copies disagreed
 
@@ -56,3 +56,7 @@ These differences from 0.4.0 are deliberate:
 | Explicit services in every class | Stopped at two. Most of the other classes create a `Shuffler`, so they would pass on nearly all services. One exchange interface will replace those |
 
 `addMembershipListener`, `getMemoryBudgets` and `listReplicas` have tests, but no caller until the new exchange.
+
+## Check
+
+`bin/benchmark planted-1m --workers 3 --generate=--heavy-share=0.3 -- --reducers 3` gave the checksum of 0.4.0. One run of each on four cores of a loaded machine took 9.85 s against 9.64 s, which is too few runs to show a difference.
