@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -73,6 +74,10 @@ class FourthFormatTest {
     assertThat(api.listJobPaths()).hasSameSizeAs(jobs);
     for (JsonNode expected : jobs) {
       String path = "/jobs/" + expected.get("id").asText();
+      if (expected.hasNonNull("result_version")) {
+        ((ObjectNode) expected).remove("result_warning");
+        assertThat(api.getJson(path).get("result_warning").asText()).contains("0.4.0");
+      }
       assertContains(api.getJson(path), expected, path);
       FIXTURE.assertStoredResult(api, path, expected);
     }

@@ -22,7 +22,7 @@ public record StoredResult(
           .thenComparingLong(summary -> summary.keyCount() + summary.dependencyCount());
 
   /** The releases with known wrong answers, of those that record their version. */
-  private static final Set<String> FAULTY_RELEASES = Set.of("0.3.0");
+  private static final Set<String> FAULTY_RELEASES = Set.of("0.3.0", "0.4.0");
 
   /** Returns a warning if the release that computed this result had faults that made some wrong. */
   public @Nullable String findFaultWarning() {
