@@ -4,7 +4,7 @@
 
 Levels 0 to 4 of 640 million rows of `natural` seed 2027 took 476 s on 32 machines, against 293 s at c6bb435 and a target of 150 s. The search by regions
 shuffled whole rows for 18 pivots, and a level limit kept it from dropping the pairs of earlier branches. Yet those levels have only 30,000 to 70,000
-left-hand sides, which the driver lists in under a second. [The architecture](../docs/architecture.md#bands) describes the design.
+left-hand sides, which the driver lists in under a second. [The architecture](../docs/architecture.md#bounded-passes) describes the design.
 
 The roofline is the shuffle. With 20 million rows on each machine of 4 cores, one byte of every row takes 0.10 s alone, and took 0.16 s beside the reducers' work.
 A band of 100 s thus has about 600 bytes a row.
