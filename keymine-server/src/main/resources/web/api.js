@@ -81,10 +81,14 @@ export async function fetchJson(segments, options) {
     typeof value === 'number' && !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source) ? BigInt(context.source) : value);
 }
 
-function isReadyLeader() {
-  return fetch('/health', {signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS)})
-      .then((response) => response.json())
-      .then(({leader, ready}) => leader && ready, () => false);
+/** Returns the status of this coordinator, or an empty object if it does not answer. */
+export function fetchHealth() {
+  return fetch('/health', {signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS)}).then((response) => response.json()).catch(() => ({}));
+}
+
+async function isReadyLeader() {
+  const {leader, ready} = await fetchHealth();
+  return Boolean(leader && ready);
 }
 
 /** A request may take any time, as long as the coordinator answers /health meanwhile. */

@@ -1,9 +1,10 @@
 // Sign-in and routing. A view is called with a context: {container, segments, query, signal, user}.
 
-import {fetchJson} from './api.js';
+import {fetchHealth, fetchJson} from './api.js';
 import {createCard, createField, createHint, createLinks, createSubmitButton} from './components.js';
-import {html, setChildren} from './dom.js';
-import {getCredential, hasToken, signIn, signOut, storeSession} from './session.js';
+import {html, patchChildren, setChildren} from './dom.js';
+import {startFocusTracking} from './focus.js';
+import {discardCredential, getCredential, hasToken, signIn, signOut, storeSession} from './session.js';
 import {clearError, createActionListener, setCoordinatorUrls, showError, startPolling} from './tasks.js';
 import {showJob} from './views/job.js';
 import {showJobs} from './views/jobs.js';
@@ -33,7 +34,7 @@ async function showRoute() {
   clearError();
   setChildren(document.getElementById('view'), container);
   if (getCredential() === null) {
-    showSignIn(container);
+    await showSignIn(container, signal);
     return;
   }
   try {
@@ -58,7 +59,13 @@ async function showRoute() {
 async function loadUser(container, signal) {
   setChildren(container, createHint('Signing in… The page retries until a leader answers. ', html('button', {onclick: signOut}, 'Cancel')));
   await startPolling(signal, async () => {
-    const caller = await fetchJson(['user'], {signal});
+    const caller = await fetchJson(['user'], {signal}).catch((error) => {
+      // The user is unconfirmed after a restore.
+      if (error.code === 'permission_denied') {
+        discardCredential();
+      }
+      throw error;
+    });
     const {coordinators} = await fetchJson(['coordinators'], {signal});
     if (hasToken()) {
       storeSession((await fetchJson(['session'], {method: 'POST', signal})).session);
@@ -77,8 +84,28 @@ function showHeader(currentSection) {
       user && [html('bdi', {}, user.name), html('button', {onclick: signOut}, 'Sign out')]);
 }
 
-function showSignIn(container) {
+/** Only the leader accepts a token, and each coordinator is another origin, so a token typed elsewhere would be lost. */
+function waitForLeader(container, signal) {
+  return startPolling(signal, async () => {
+    const {leader: isLeader, leader_url: leaderUrl} = await fetchHealth();
+    if (isLeader || signal.aborted) {
+      return true;
+    }
+    const link = leaderUrl && `${leaderUrl}/${location.hash}`;
+    if (link && location.pathname === '/' && leaderUrl !== new URLSearchParams(location.search).get('failed_url')) {
+      location.replace(link);
+    }
+    patchChildren(container, html('div', {class: 'sign-in'}, createCard('Sign in',
+        createHint('This coordinator is not the leader. The page waits for the next one. ',
+            link && html('a', {href: link}, `Try ${new URL(leaderUrl).host}.`)),
+        html('progress'))));
+    return false;
+  });
+}
+
+async function showSignIn(container, signal) {
   showHeader(null);
+  await waitForLeader(container, signal);
   const input = html('input', {name: 'token', type: 'password', required: true, pattern: '\\s*[!-~]+\\s*', autocomplete: 'off'});
   const onsubmit = createActionListener(() => signIn(input.value.trim()));
   setChildren(container, html('form', {class: 'sign-in', onsubmit}, createCard('Sign in',
@@ -93,4 +120,5 @@ addEventListener('sessionchange', () => {
   user = null;
   showRoute();
 });
+startFocusTracking();
 showRoute();

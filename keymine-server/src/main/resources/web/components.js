@@ -58,9 +58,9 @@ export function createLinks(links) {
   return links.map(([label, href, isCurrent]) => html('a', {href, 'aria-current': isCurrent && 'page'}, label));
 }
 
-/** Creates a button that is disabled without `href`. */
+/** Creates a button that is disabled without `href`, but can keep the focus. */
 export function createPageLink(label, href) {
-  return html('a', {class: 'button', href: href || null, 'aria-disabled': !href && 'true'}, label);
+  return html('a', {class: 'button', href: href || null, tabindex: !href && -1, 'aria-disabled': !href && 'true'}, label);
 }
 
 /** As createTable, with pages of rows. `query` has the offset, and `linkToOffset` returns the link of another page. */
@@ -130,6 +130,7 @@ export function createColumnPicker(name, label, columnNames, initialNames = [], 
     onclick: () => {
       selection.delete(columnName);
       renderSelection();
+      select.focus();
     },
   }, html('bdi', {}, escapeInvisible(columnName)), ' ×')));
   select.setAttribute('aria-label', label);

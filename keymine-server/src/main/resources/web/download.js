@@ -34,10 +34,11 @@ export function createReportDownloads(job, formats) {
     saveToFile(['jobs', job.id, 'report'], {format}, formatFileName(job, job.kind, extension)));
 }
 
-/** Creates the buttons that download a listing, with or without its rows to keep. */
-export function createListingDownloads(job, omitsKeptRows) {
+/** Creates the buttons that download a listing, with or without its rows to keep. `isCut` says that a row limit has cut it. */
+export function createListingDownloads(job, omitsKeptRows, isCut) {
   const segments = ['jobs', job.id, 'violations'];
-  return createDownloads([['Download all as CSV', 'csv', 'csv'], ['Parquet', 'parquet', 'parquet']], async (format, extension) => {
+  const formats = [[isCut ? 'Download as CSV' : 'Download all as CSV', 'csv', 'csv'], ['Parquet', 'parquet', 'parquet']];
+  return createDownloads(formats, async (format, extension) => {
     await fetchText(segments, {query: {format, limit: 0}});
     await streamToFile(segments, {format, keep: omitsKeptRows ? false : null},
         formatFileName(job, omitsKeptRows ? 'violations-to-remove' : 'violations', extension));

@@ -30,6 +30,8 @@ export const OPTION_LABELS = {
   '--skip-lines': 'Lines to skip at the start',
   '--skip-footer': 'Lines to skip at the end',
   '--layout-rows': 'Repeated headers and empty rows',
+  '--previous-snapshot': 'previous_snapshot',
+  '--previous-rows': 'previous_rows',
 };
 
 const REASON_LABELS = {
@@ -54,9 +56,10 @@ export function describeReason(reason) {
 export function replaceOptionNames(message) {
   const findLabel = (option) => Object.hasOwn(OPTION_LABELS, option) && `“${OPTION_LABELS[option]}”`;
   return message
+      .replace(' (previous_snapshot or previous_rows in the rule)', ' in the rule')
       .replace(/with --column-type .*, or with "column_types": \{("(?:[^"\\]|\\.)*"): "(.*)"\}$/, (_text, name, type) =>
         `in ${findLabel('--column-type')}: ${name.slice(1, -1).replace(/\\(.)/g, '$1')}=${type}`)
       .replace(/^'(\w+)'/, (text, field) => findLabel(`--${field.replaceAll('_', '-')}`) || text)
-      .replace(/(?<!\w)'[^']*'|"[^"]*"|(pass )?(?<![\w-])(--[a-z][a-z0-9-]*)/g, (text, verb, option) =>
-        option ? `${verb ? 'use ' : ''}${findLabel(option) || `the command line's ${option}`}` : text);
+      .replace(/(?<!\w)'[^']*'|"[^"]*"|([Pp]ass )?(?<![\w-])(--[a-z][a-z0-9-]*)/g, (text, verb, option) =>
+        option ? `${verb?.replace('pass', 'use').replace('Pass', 'Use') ?? ''}${findLabel(option) || `the command line's ${option}`}` : text);
 }

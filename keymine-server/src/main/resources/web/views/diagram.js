@@ -9,10 +9,13 @@ const ROW_GAP = 12;
 const PADDING = 10;
 const LINE_HEIGHT = 16;
 const MAX_BODY_LINES = 4;
-/** What fits a box in the 12 px monospace font of style.css. */
-const MAX_LINE_LENGTH = 32;
+const MAX_LINE_WIDTH = BOX_WIDTH - 2 * PADDING;
 /** A wider diagram scrolls instead of shrinking further. */
 const MIN_SCALE = 0.8;
+
+/** Measures text in the font that style.css gives a title, the widest of a box. */
+const TEXT_CONTEXT = document.createElement('canvas').getContext('2d');
+TEXT_CONTEXT.font = `700 12px ${getComputedStyle(document.documentElement).getPropertyValue('--monospace')}`;
 
 export function createDiagram(summary, linkToGroup) {
   return drawTrees([buildTree(summary, linkToGroup)], 'Top dependencies');
@@ -50,18 +53,22 @@ function buildTree(summary, linkToGroup) {
 export function createBox(titleNames, subtitle, bodyNames, link, kind) {
   const lines = [
     ...wrapNames(titleNames, Infinity).map((text) => ({text, cssClass: 'title'})),
-    {text: subtitle, cssClass: 'subtitle'},
+    ...splitLine(subtitle).map((text) => ({text, cssClass: 'subtitle'})),
     ...wrapNames(bodyNames, MAX_BODY_LINES).map((text) => ({text, cssClass: 'body'})),
   ];
   const tooltip = escapeInvisible([titleNames, bodyNames].map((names) => names.join(', ')).filter(Boolean).join(' → '));
   return {lines, tooltip, link, kind, height: lines.length * LINE_HEIGHT + 2 * PADDING - 4, children: []};
 }
 
+function fitsLine(text) {
+  return TEXT_CONTEXT.measureText(text).width <= MAX_LINE_WIDTH;
+}
+
 /** Packs names into lines; the last one counts those beyond `maxLineCount`. */
 function wrapNames(names, maxLineCount) {
   const lines = [];
   for (const name of names.map(escapeInvisible)) {
-    if (lines.length > 0 && [...lines.at(-1), name].join(', ').length < MAX_LINE_LENGTH) {
+    if (lines.length > 0 && fitsLine(`${[...lines.at(-1), name].join(', ')},`)) {
       lines.at(-1).push(name);
     } else {
       lines.push([name]);
@@ -75,9 +82,11 @@ function wrapNames(names, maxLineCount) {
 
 /** Continues a long name on further lines: an ellipsis could hide the part in which two names differ. */
 function splitLine(text) {
-  const graphemes = Array.from(new Intl.Segmenter().segment(text), ({segment}) => segment);
-  return Array.from({length: Math.ceil(graphemes.length / MAX_LINE_LENGTH)},
-      (_, index) => graphemes.slice(index * MAX_LINE_LENGTH, (index + 1) * MAX_LINE_LENGTH).join(''));
+  const lines = [];
+  for (const {segment} of new Intl.Segmenter().segment(text)) {
+    lines.push(lines.length > 0 && fitsLine(lines.at(-1) + segment) ? lines.pop() + segment : segment);
+  }
+  return lines;
 }
 
 function countDescendants(box) {
@@ -109,7 +118,6 @@ function drawBox(box) {
   return svg(box.link ? 'a' : 'g', {href: box.link, class: `box ${box.kind}`, transform: `translate(${box.x} ${box.y})`},
       svg('title', {}, box.tooltip),
       svg('rect', {width: BOX_WIDTH, height: box.height, rx: 8}),
-      // The nested viewport clips glyphs that are wider than the font's usual advance.
-      svg('svg', {width: BOX_WIDTH - 2, height: box.height}, box.lines.map(({text, cssClass}, index) =>
-        svg('text', {class: cssClass, x: PADDING, y: PADDING + (index + 1) * LINE_HEIGHT - 5}, text))));
+      box.lines.map(({text, cssClass}, index) =>
+        svg('text', {class: cssClass, x: PADDING, y: PADDING + (index + 1) * LINE_HEIGHT - 5}, text)));
 }

@@ -1,9 +1,9 @@
 import {fetchJson, fetchText} from '../api.js';
 import {createCard, createColumnPicker, createField, createHint, createNotice, createSelect, createSubmitButton} from '../components.js';
-import {html} from '../dom.js';
+import {html, setChildren} from '../dom.js';
 import {formatFileName, saveToFile, streamToFile} from '../download.js';
-import {formatBytes, formatCount, formatLink} from '../format.js';
-import {createActionListener, formatError, showError} from '../tasks.js';
+import {formatBytes, formatLink, formatQuantity} from '../format.js';
+import {clearError, createActionListener, formatError, showError} from '../tasks.js';
 
 const RANKED_FORMATS = [
   ['sql', 'SQL key constraints'],
@@ -62,18 +62,9 @@ function createSizeEstimate(job, signal) {
   return element;
 }
 
-export async function createExportPanel(job, query, signal) {
-  const options = {format: query.get('format'), table: query.get('table'), top: query.get('top')};
-  if (!RANKED_FORMATS.some(([format]) => format === options.format)) {
-    options.format = 'sql';
-  }
-  const isDecomposition = options.format === 'decomposition';
-  const readChoices = (extract, keep) => ({extract: (extract?.match(KEY_PATTERN) ?? []).map((key) => key.trim()).filter(Boolean), keep});
-  const choices = isDecomposition ? readChoices(query.get('extract'), query.getAll('keep')) : {};
-  const {columns} = isDecomposition ? await fetchJson(['jobs', job.id, 'items'], {query: {limit: 0}, signal}) : {columns: []};
-  const kept = createColumnPicker('keep', 'Keep in the main table', columns, choices.keep);
-  const readForm = () => ({...Object.fromEntries(new FormData(form)), keep: kept.getSelection()});
-  const preview = await fetchText(['jobs', job.id, 'result'], {query: {...options, ...choices}, signal})
+/** Returns the preview of an export with the API's `parameters`. */
+function fetchPreview(job, parameters, signal) {
+  return fetchText(['jobs', job.id, 'result'], {query: parameters, signal})
       .then((text) => html('pre', {}, text))
       .catch((error) => {
         // The form stays available, so that the user can choose other options.
@@ -82,30 +73,65 @@ export async function createExportPanel(job, query, signal) {
         }
         return createNotice('error', formatError(error.message));
       });
-  const showPreview = (event) => {
-    event.preventDefault();
-    if (form.reportValidity()) {
-      location.hash = formatLink(['jobs', job.id, 'export'], readForm());
+}
+
+/** Only the preview is redrawn, so the form receives the keys that are pressed meanwhile. */
+export async function createExportPanel(job, query, signal) {
+  const {columns} = await fetchJson(['jobs', job.id, 'items'], {query: {limit: 0}, signal});
+  const kept = createColumnPicker('keep', 'Keep in the main table', columns, query.getAll('keep'));
+  const decompositionFields = [
+    createField('Extract only these keys', html('input', {name: 'extract', value: query.get('extract'), placeholder: 'a,b; c; "d;e"'})),
+    kept.element];
+  const formatSelect = createSelect('format', RANKED_FORMATS, query.get('format'));
+  const isDecomposition = () => formatSelect.value === 'decomposition';
+  const formatFields = html('div', {class: 'field-group'});
+  const showFormatFields = () => setChildren(formatFields, isDecomposition() && decompositionFields);
+  const readForm = () => ({...Object.fromEntries(new FormData(form)), keep: isDecomposition() ? kept.getSelection() : []});
+  const readParameters = () => {
+    const fields = readForm();
+    return {...fields, extract: (fields.extract?.match(KEY_PATTERN) ?? []).map((key) => key.trim()).filter(Boolean)};
+  };
+  const preview = html('div');
+  let previewController;
+  const showPreview = async () => {
+    previewController?.abort();
+    previewController = new AbortController();
+    setChildren(preview, html('progress'));
+    setChildren(preview, await fetchPreview(job, readParameters(), AbortSignal.any([signal, previewController.signal])));
+  };
+  /** Returns the parameters of the form after starting their preview, or null if it is invalid. */
+  const applyForm = () => {
+    if (!form.reportValidity()) {
+      return null;
     }
+    const link = formatLink(['jobs', job.id, 'export'], readForm());
+    if (link !== location.hash) {
+      history.pushState(null, '', link);
+    }
+    clearError();
+    showPreview().catch(showError);
+    return readParameters();
   };
-  const formatSelect = createSelect('format', RANKED_FORMATS, options.format);
-  formatSelect.addEventListener('change', showPreview);
-  const form = html('form', {class: 'fields', onsubmit: showPreview},
+  formatSelect.addEventListener('change', () => {
+    showFormatFields();
+    applyForm();
+  });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    applyForm();
+  };
+  const form = html('form', {class: 'fields', onsubmit},
       createField('Format', formatSelect),
-      createField('Table name', html('input', {name: 'table', value: options.table, placeholder: job.snapshot})),
-      createField('Top', html('input', {name: 'top', type: 'number', min: 1, max: 1000, value: options.top, placeholder: 'default'})),
-      isDecomposition && [
-        createField('Extract only these keys', html('input', {name: 'extract', value: query.get('extract'), placeholder: 'a,b; c; "d;e"'})),
-        kept.element],
+      createField('Table name', html('input', {name: 'table', value: query.get('table'), placeholder: job.snapshot})),
+      createField('Top', html('input', {name: 'top', type: 'number', min: 1, max: 1000, value: query.get('top'), placeholder: 'default'})),
+      formatFields,
       createSubmitButton('Preview'));
-  const readQuery = () => {
-    const {extract, keep, ...fields} = readForm();
-    return form.reportValidity() ? {...fields, ...readChoices(extract, keep)} : null;
-  };
+  showFormatFields();
+  await showPreview();
   return [
-    createCard('Top-ranked items', form, preview, createDownloadButton(job, 'Download', readQuery)),
+    createCard('Top-ranked items', form, preview, createDownloadButton(job, 'Download', applyForm)),
     createCard('All items',
-        createHint(`${formatCount(job.key_count + job.dependency_count)} lines`, createSizeEstimate(job, signal),
+        createHint(formatQuantity(job.key_count + job.dependency_count, 'item'), createSizeEstimate(job, signal),
             '. The browser\'s list of downloads shows the progress, and can stop it.'),
         html('div', {class: 'actions'},
             [['csv', 'CSV'], ['jsonl', 'JSON Lines'], ['canonical', 'Canonical']]

@@ -23,7 +23,7 @@ export async function createItemsPanel(job, query, signal) {
       throw error;
     }
     const {columns: columnNames} = await fetchPage({limit: 0});
-    return createCard(null, createFilterForm(columnNames, filter, linkToItems).form, createNotice('error', formatError(error.message)));
+    return createCard(null, createFilterForm(columnNames, filter, linkToItems), createNotice('error', formatError(error.message)));
   }
   const columns = [
     ['Kind', (item) => item.kind === 'key' ? 'key' : 'FD'],
@@ -32,16 +32,17 @@ export async function createItemsPanel(job, query, signal) {
     ['RHS', (item) => item.rhs != null && createColumnList([item.rhs])],
   ];
   const end = page.offset + page.items.length;
-  const {form, readFilter} = createFilterForm(page.columns, filter, linkToItems);
+  const emptyText = `No ${job.options.keys_only ? 'key' : 'item'} matches${job.state === 'complete' ? '' : ' in the checked levels'}.` +
+      (job.options.keys_only ? ' Dependencies were not searched.' : '');
   return [
-    createCard(null, form),
+    createCard(null, createFilterForm(page.columns, filter, linkToItems)),
     createCard(null,
         page.total_count > 0 && html('div', {class: 'pager'},
             html('span', {}, page.items.length > 0 && `${formatCount(page.offset + 1)} to ${formatCount(end)} of `, formatCount(page.total_count)),
-            createDownloadButton(job, 'Download as CSV', () => form.reportValidity() ? {...readFilter(), format: 'csv'} : null),
+            createDownloadButton(job, 'Download as CSV', () => ({...filter, format: 'csv'})),
             createPageLink('Previous', page.offset > 0 && linkToItems({...filter, offset: Math.max(0, page.offset - PAGE_SIZE)})),
             createPageLink('Next', end < page.total_count && linkToItems({...filter, offset: end}))),
-        createTable(columns, page.items, job.options.keys_only ? 'No key matches. Dependencies were not searched.' : 'No item matches.')),
+        createTable(columns, page.items, emptyText)),
   ];
 }
 
@@ -49,12 +50,11 @@ function createFilterForm(columnNames, filter, linkToItems) {
   const anySide = createColumnPicker('column', 'On either side', columnNames, filter.column);
   const lhs = createColumnPicker('lhs', 'In the LHS', columnNames, filter.lhs);
   const createLevelInput = (name) => html('input', {name, type: 'number', min: 0, value: filter[name][0], placeholder: 'any'});
-  const readFilter = () => ({...Object.fromEntries(new FormData(form)), column: anySide.getSelection(), lhs: lhs.getSelection()});
   const onsubmit = (event) => {
     event.preventDefault();
-    location.hash = linkToItems(readFilter());
+    location.hash = linkToItems({...Object.fromEntries(new FormData(event.target)), column: anySide.getSelection(), lhs: lhs.getSelection()});
   };
-  const form = html('form', {class: 'fields filter', onsubmit},
+  return html('form', {class: 'fields filter', onsubmit},
       createField('Kind', createSelect('kind', [['', 'any'], ['key', 'keys'], ['fd', 'dependencies']], filter.kind[0])),
       createField('From level', createLevelInput('min_level')),
       createField('To level', createLevelInput('max_level')),
@@ -62,5 +62,4 @@ function createFilterForm(columnNames, filter, linkToItems) {
       lhs.element,
       createField('RHS', createSelect('rhs', [['', 'any'], ...listNameOptions(columnNames)], filter.rhs[0])),
       createSubmitButton('Filter'));
-  return {form, readFilter};
 }

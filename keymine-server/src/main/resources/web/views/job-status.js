@@ -32,8 +32,16 @@ export function isSearch(job) {
   return job.kind === 'profile' || job.kind === 'approximate';
 }
 
+function formatItemCount(job, fieldName) {
+  return job.state === 'partial' && job.levels_checked.length === 0 ? 'not checked' : formatCount((job.progress ?? job)[fieldName]);
+}
+
+export function formatKeyCount(job) {
+  return formatItemCount(job, 'key_count');
+}
+
 export function formatDependencyCount(job) {
-  return job.options.keys_only ? 'not searched' : formatCount((job.progress ?? job).dependency_count);
+  return job.options.keys_only ? 'not searched' : formatItemCount(job, 'dependency_count');
 }
 
 export function createCancelButton(job, user) {
@@ -51,10 +59,8 @@ export function createProgress(job) {
     return job.queue_position ? `Position ${job.queue_position} in the queue` : 'Queued';
   } else if (job.state === 'held') {
     return 'Waiting for unreachable shards';
-  } else if (!job.progress) {
-    return 'Starting';
   }
-  const {phase, finished_pivot_count: finished, pivot_count: total, remaining_seconds: remaining} = job.progress;
+  const {phase, finished_pivot_count: finished, pivot_count: total, remaining_seconds: remaining} = job.progress ?? {phase: 'Starting'};
   return html('div', {class: 'progress'},
       html('progress', total > 0 ? {value: finished, max: total} : {}),
       html('span', {},

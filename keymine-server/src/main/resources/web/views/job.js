@@ -7,7 +7,9 @@ import {formatError, startPolling} from '../tasks.js';
 import {createExplainPanel} from './explain.js';
 import {createDownloadButton, createExportPanel} from './export.js';
 import {createItemsPanel} from './items.js';
-import {createCancelButton, createJobBadge, createProgress, createStepList, formatDependencyCount, hasResult, isActive, isSearch} from './job-status.js';
+import {
+  createCancelButton, createJobBadge, createProgress, createStepList, formatDependencyCount, formatKeyCount, hasResult, isActive, isSearch,
+} from './job-status.js';
 import {RULE_PANELS} from './rule-reports.js';
 import {createSummaryPanel} from './summary.js';
 import {createListingForm} from './violations.js';
@@ -37,7 +39,7 @@ export async function showJob({container, segments: [id, tabName], query, signal
     return !isActive(job);
   });
   if (job?.kind === 'violations' && job.state === 'failed') {
-    container.append(createListingForm(job));
+    container.append(await createListingForm(job, signal));
   } else if (job && hasResult(job)) {
     const currentTab = job.kind === 'profile' ? TABS.get(tabName) ?? TABS.get('summary') : {createPanel: RULE_PANELS.get(job.kind)};
     const panel = html('div', {}, createHint('Loading…'));
@@ -71,7 +73,7 @@ function createStatus(job, user) {
     (isActive(job) || hasResult(job)) && createFigures([
       ['Rows', formatCount(job.stats.row_count)],
       ...(!isSearch(job) ? [] : [
-        [`Keys${suffix}`, formatCount(counts.key_count)],
+        [`Keys${suffix}`, formatKeyCount(job)],
         [`Dependencies${suffix}`, formatDependencyCount(job)],
         ['Levels checked', job.state === 'complete' && job.kind === 'profile' ? 'all' : formatLevels(checkedLevels)]]),
       ['Time', formatDuration(job.stats.elapsed_seconds)],
@@ -96,8 +98,8 @@ function describeOptions({options, previous, no_previous_reason: noPreviousReaso
     options.exclude_columns.length > 0 && `${formatQuantity(options.exclude_columns.length, 'column')} excluded`,
     options.nulls === 'distinct' && 'NULLs distinct',
     options.priority !== 'normal' && `${options.priority} priority`,
-    previous && `started from job ${previous.job}, ${formatQuantity(previous.new_row_count, 'new row')}`,
-    previous?.deleted_row_count > 0 && formatQuantity(previous.deleted_row_count, 'deleted row'),
+    !reusedJob && previous && `started from job ${previous.job}, ${formatQuantity(previous.new_row_count, 'new row')}`,
+    !reusedJob && previous?.deleted_row_count > 0 && formatQuantity(previous.deleted_row_count, 'deleted row'),
     noPreviousReason && `nothing reused: ${noPreviousReason}`,
     reusedJob && `answered from job ${reusedJob}`,
   ].filter(Boolean);

@@ -4,10 +4,12 @@ import {
   createTable, listNameOptions,
 } from '../components.js';
 import {html, patchChildren, setChildren} from '../dom.js';
-import {formatCount, formatDuration, formatLink, formatTime} from '../format.js';
+import {formatDuration, formatLink, formatTime} from '../format.js';
 import {describeReason} from '../labels.js';
 import {navigateTo, startPolling} from '../tasks.js';
-import {ACTIVE_STATES, createCancelButton, createJobBadge, createProgress, formatDependencyCount, hasResult, isSearch} from './job-status.js';
+import {
+  ACTIVE_STATES, createCancelButton, createJobBadge, createProgress, formatDependencyCount, formatKeyCount, hasResult, isSearch,
+} from './job-status.js';
 
 const PAGE_SIZE = 50;
 const ACTIVE_JOB_LIMIT = 1000;
@@ -24,13 +26,13 @@ const COMMON_COLUMNS = [
 
 export const JOB_COLUMNS = [
   ...COMMON_COLUMNS,
-  ['Keys', (job) => hasResult(job) && isSearch(job) && formatCount(job.key_count), 'number'],
+  ['Keys', (job) => hasResult(job) && isSearch(job) && formatKeyCount(job), 'number'],
   ['Dependencies', (job) => hasResult(job) && isSearch(job) && formatDependencyCount(job), 'number'],
   ['Time', (job) => formatDuration(job.stats.elapsed_seconds), 'number'],
 ];
 
 export function showJobs({container, query, signal, user}) {
-  const filter = Object.fromEntries(['snapshot', 'owner', 'state', 'from', 'to'].map((name) => [name, query.get(name)]));
+  const filter = Object.fromEntries(['snapshot', 'owner', 'match', 'state', 'from', 'to'].map((name) => [name, query.get(name)]));
   const pageToken = query.get('page');
   const activeColumns = [
     ...COMMON_COLUMNS,
@@ -50,7 +52,7 @@ export function showJobs({container, query, signal, user}) {
     return state.length === 0 ? {jobs: []} : fetchJson(['jobs'], {signal, query: {
       snapshot: filter.snapshot,
       owner: filter.owner,
-      substring: true,
+      substring: filter.match !== 'exact',
       state,
       since: findStartOfDay(filter.from, 0),
       until: findStartOfDay(filter.to, 1),
@@ -79,7 +81,7 @@ function findStartOfDay(date, dayOffset) {
 }
 
 function createFilterForm(filter) {
-  const createInput = (name, type) => html('input', {name, type, value: filter[name], placeholder: 'any part of the name'});
+  const createInput = (name, type) => html('input', {name, type, value: filter[name], placeholder: 'any'});
   const onsubmit = (event) => {
     event.preventDefault();
     navigateTo(formatLink(['jobs'], Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim()]))));
@@ -87,6 +89,7 @@ function createFilterForm(filter) {
   return html('form', {class: 'fields', onsubmit},
       createField('Snapshot', createInput('snapshot', 'text')),
       createField('Owner', createInput('owner', 'text')),
+      createField('Names match', createSelect('match', [['', 'in any part'], ['exact', 'exactly']], filter.match)),
       createField('State', createSelect('state', [['', 'any'], ...listNameOptions([...ACTIVE_STATES, ...FINAL_STATES])], filter.state)),
       createField('Submitted from', createInput('from', 'date')),
       createField('To', createInput('to', 'date')),

@@ -79,11 +79,10 @@ export function createListingButton(target, options, snapshotName) {
   return html('button', {type: 'button', onclick}, 'List rows');
 }
 
-/** As createListingButton, for an item. `target` also has `stats.row_count`. */
+/** As createListingButton, for an item that was counted in the NULL mode `nulls`. `target` also has `stats.row_count`. */
 export function createListRowsButton(target, {lhs, rhs}, nulls) {
   return createListingButton(target, {
     violations: {lhs, rhs, minority_only: rhs !== null && target.stats.row_count > MAX_WHOLE_GROUP_ROW_COUNT},
-    // Equal NULLs are only a default, so the job must ask before it marks such rows for removal.
-    nulls: nulls === 'equal' ? null : nulls,
+    nulls,
   });
 }

@@ -39,7 +39,7 @@ async function createCheckPanel(job, _query, signal) {
         createTable([
           ['Rule', (check) => [check.name && html('div', {}, html('strong', {}, escapeInvisible(check.name))), describeRule(report, check)]],
           ['Verdict', (check) => createBadge(check.verdict)],
-          ['Violations', (check) => formatCount(check.violation_count), 'number'],
+          ['Violations', (check) => check.verdict === 'skipped' ? 'not checked' : formatCount(check.violation_count), 'number'],
           ['Allowed', (check) => formatCount(check.max_violations), 'number'],
           ['Example', (check) => selectsNoRow(check) ? html('mark', {}, 'The condition selects no row') : describeWitness(check)],
           ['', (check) => check.listing && createListingButton(job, check.listing), 'number'],
@@ -86,12 +86,13 @@ async function createApproximatePanel(job, query, signal) {
       .sort((left, right) => left.lhs.length - right.lhs.length || left.violation_count - right.violation_count);
   return createCard('Broken by a few rows',
       createHint(`Each holds after removing at most ${formatQuantity(report.max_violations, 'row')}. `,
-          report.checked_level < report.column_count && `Items with more than ${formatQuantity(Math.max(0, report.checked_level), 'LHS column')} may be missing. `,
+          report.checked_level >= 0 && report.checked_level < report.column_count &&
+              `Items with more than ${formatQuantity(report.checked_level, 'LHS column')} may be missing. `,
           'The downloads also have the items that hold on all rows, and the dependencies of keys.'),
       createPagedTable(query, (offset) => formatLink(['jobs', job.id], {offset}), [
         ['Item', createItemLabel],
         ['Rows to remove', (item) => formatCount(item.violation_count), 'number'],
         ['', (item) => (item.rhs !== null || item.lhs.length > 0) && createListRowsButton(job, item, report.nulls), 'number'],
-      ], items, 'No item found has a violation.'),
+      ], items, report.checked_level < 0 ? 'Not checked.' : 'No item found has a violation.'),
       createReportDownloads(job, [['CSV', 'csv', 'csv'], ['JSON Lines', 'jsonl', 'jsonl'], ['Contract', 'contract', 'yml']]));
 }

@@ -1,8 +1,9 @@
-// The controls with which an owner shares or deletes a snapshot.
+// The controls that share a snapshot, delete it, or make it the baseline of a series.
 
 import {fetchJson, fetchText} from '../api.js';
 import {createCard, createField, createHint, createSubmitButton} from '../components.js';
 import {html} from '../dom.js';
+import {formatQuantity} from '../format.js';
 import {createActionListener} from '../tasks.js';
 
 export function createReadersField(readers = []) {
@@ -27,6 +28,20 @@ export function createReadersCard(snapshot) {
   const form = html('form', {class: 'fields', onsubmit, oninput: () => status.replaceChildren()},
       createReadersField(readers), createSubmitButton('Save readers'), status);
   return createCard('Sharing', createHint('Readers can profile the snapshot, and see its rows and results.'), form);
+}
+
+export function createSeriesCard(snapshot) {
+  const input = html('input', {name: 'series', required: true});
+  const status = html('span', {class: 'hint', 'aria-live': 'polite'});
+  const onsubmit = createActionListener(async () => {
+    const body = {snapshot: snapshot.name, snapshot_id: snapshot.id};
+    const {name, baseline} = await fetchJson(['series', input.value.trim()], {method: 'PUT', body});
+    status.textContent = `The baseline of ${name} is ${formatQuantity(baseline.row_count, 'row')}.`;
+  });
+  return createCard('Series',
+      createHint('Starts one of your series of row_count_change at the row count of this snapshot, or replaces its baseline, as keymine series set does.'),
+      html('form', {class: 'fields', onsubmit, oninput: () => status.replaceChildren()},
+          createField('Series', input), createSubmitButton('Set baseline'), status));
 }
 
 export function createDeleteButton(snapshot) {

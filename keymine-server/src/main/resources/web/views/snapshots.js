@@ -6,7 +6,7 @@ import {startPolling} from '../tasks.js';
 import {createExplainPanel} from './explain.js';
 import {JOB_COLUMNS} from './jobs.js';
 import {createContractCard} from './rule-forms.js';
-import {createDeleteButton, createReadersCard} from './snapshot-settings.js';
+import {createDeleteButton, createReadersCard, createSeriesCard} from './snapshot-settings.js';
 
 const MAX_LISTED_SHARDS = 500;
 const MAX_LISTED_JOBS = 10;
@@ -60,7 +60,8 @@ export async function showSnapshot({container, segments: [name], query, signal, 
       createCard('Columns', createColumnList(snapshot.columns.map((column) => column.name))),
       createExplainPanel(['snapshots', name], snapshot, query, signal),
       createContractCard(snapshot, user),
-      createCard('Jobs', jobList, createHint(html('a', {href: formatLink(['jobs'], {snapshot: name})}, 'Search all jobs for this name'))),
+      createSeriesCard(snapshot),
+      createCard('Jobs', jobList, createHint(html('a', {href: formatLink(['jobs'], {snapshot: name, match: 'exact'})}, 'Search all jobs for this name'))),
       isOwner && createReadersCard(snapshot),
       createCard('Shards',
           createTable(SHARD_COLUMNS, snapshot.shards.slice(0, MAX_LISTED_SHARDS)),

@@ -63,7 +63,7 @@ export async function showSubmitForm({container, query, signal, user}) {
           createField('Find', createSelect('kinds', [['all', 'keys and dependencies'], ['keys', 'keys only']])),
           createNullsField('equal')),
       html('div', {class: 'fields'},
-          createField('Largest LHS', html('input', {name: 'max_lhs', type: 'number', min: 0, placeholder: 'no limit; 3 if rows may break'})),
+          createField('Largest LHS', html('input', {name: 'max_lhs', type: 'number', min: 0, placeholder: 'all; 3 if rows may break'})),
           createField('Rows that may break an item', html('input', {name: 'max_error', placeholder: 'none; or 10, or 0.1%'})),
           createField('Timeout in seconds', html('input', {name: 'timeout', type: 'number', min: 1, placeholder: 'none'})),
           createField('Priority', createSelect('priority', listNameOptions(priorities), 'normal'))),

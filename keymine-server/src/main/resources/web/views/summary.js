@@ -49,6 +49,11 @@ function createNearMissCard(job, summary) {
   ], items));
 }
 
+/** Returns `text` only if the job has checked the LHS size `level`. */
+function describeAbsence(summary, level, text = 'None found.') {
+  return summary.complete || summary.checked_level >= level ? text : `Not checked: the job stopped before it finished level ${level}.`;
+}
+
 function createKeysCard(summary, allKeysLink) {
   const columns = [
     ['Columns', (key) => key.columns.length > 0 ? [createColumnList(key.columns), createEvidence(key)] : 'None: the table has fewer than two rows'],
@@ -57,7 +62,7 @@ function createKeysCard(summary, allKeysLink) {
   ];
   const emptyText = summary.complete
     ? 'No key exists: at least two rows are equal in all profiled columns.'
-    : 'No key was found in the checked levels.';
+    : describeAbsence(summary, 0, 'No key was found in the checked levels.');
   return createCard('Best keys',
       createTable(columns, summary.keys, emptyText),
       summary.keys.length > 0 && createHint('Each holds on every row. Whether it is real or accidental is a statistical judgment.'),
@@ -65,14 +70,15 @@ function createKeysCard(summary, allKeysLink) {
           html('a', {href: allKeysLink}, `All ${formatCount(summary.key_count)} keys`)));
 }
 
-function createColumnsCard({equivalent_columns: groups, constant_columns: constants}) {
+function createColumnsCard(summary) {
+  const {equivalent_columns: groups, constant_columns: constants} = summary;
   return createCard('Equivalent columns',
-      groups.length === 0 ? createHint('None found.') : [
+      groups.length === 0 ? createHint(describeAbsence(summary, 1)) : [
         createHint('Each determines the others; the first stands for its group.'),
         html('ul', {class: 'groups'}, groups.map((group) => html('li', {}, createColumnList(group)))),
       ],
       html('h2', {}, 'Constant columns'),
-      constants.length === 0 ? createHint('None found.') : createColumnList(constants));
+      constants.length === 0 ? createHint(describeAbsence(summary, 0)) : createColumnList(constants));
 }
 
 function createDependencyTable(summary, linkToGroup) {

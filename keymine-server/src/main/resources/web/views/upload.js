@@ -9,6 +9,7 @@ import {createReadersField, parseReaders} from './snapshot-settings.js';
 
 const MILLIS_PER_DAY = 86_400_000;
 const MAX_NAME_LENGTH = 128;
+const FILE_EXTENSIONS = /(?:\.(?:[cpt]sv|tab|txt|dat|parquet|parq|pq|snappy|gz|gzip|zst|zstd|bz2|xz|lz4|deflate|zip))+$/i;
 
 export function showUploadForm({container, signal}) {
   const fileInput = html('input', {name: 'file', type: 'file', required: true});
@@ -64,10 +65,10 @@ export function showUploadForm({container, signal}) {
   setChildren(container, createHeading('Upload a file'), createCard(null, form));
 }
 
-/** A snapshot's name has only ASCII, and does not start with a hyphen. */
+/** A snapshot's name has only ASCII, and starts with a letter, a digit or an underscore. */
 function suggestName(fileName) {
-  return fileName.split('.')[0].normalize('NFKD').replace(/\p{M}/gu, '').replaceAll('\u00df', 'ss')
-      .replace(/^\W+|\W+$/g, '').replace(/[^\w-]+/g, '_').slice(0, MAX_NAME_LENGTH);
+  return fileName.replace(FILE_EXTENSIONS, '').normalize('NFKD').replace(/\p{M}/gu, '').replaceAll('\u00df', 'ss')
+      .replace(/^\W+|\W+$/g, '').replace(/[^\w.@-]+/g, '_').slice(0, MAX_NAME_LENGTH);
 }
 
 /** A browser refuses to read a file that has changed since the user chose it. */

@@ -18,7 +18,7 @@ const PAGE_SIZE = 100;
 
 export async function createViolationsPanel(job, query, signal) {
   const fetchListing = (keep) => fetchJson(['jobs', job.id, 'violations'], {query: {format: 'json', limit: PAGE_SIZE, keep}, signal});
-  const listing = await fetchListing(null);
+  const [listing, form] = await Promise.all([fetchListing(null), createListingForm(job, signal)]);
   const rule = {...job.options.violations, nulls: job.options.nulls};
   if (listing.listed_row_count === 0) {
     return [
@@ -26,32 +26,45 @@ export async function createViolationsPanel(job, query, signal) {
         ? createNotice('warning', createRuleLabel(rule), ': ', html('strong', {}, 'the condition selects no row'), '.')
         : createNotice('success', createRuleLabel(rule), html('strong', {}, ' holds'),
             rule.nulls === 'skip' && hasGroups(rule) ? ' on all other rows.' : ' on all rows.'),
-      createListingForm(job, listing.columns),
+      form,
     ];
   }
   // The first rows of a large group may all be rows to keep, or all rows to remove.
   const hasTwoViews = listing.rows.length < listing.listed_row_count && hasGroups(rule) && !rule.minority_only;
   const showsRemovals = hasTwoViews && query.get('rows') !== 'all';
-  const {rows} = showsRemovals ? await fetchListing(false) : listing;
-  const totalCount = showsRemovals ? listing.removal_row_count : listing.listed_row_count;
+  const {rows, matching_row_count: totalCount} = showsRemovals ? await fetchListing(false) : listing;
   return [
     createNotice('warning', createRuleLabel(rule), describeCounts(rule, listing)),
+    createNullsNote(rule, listing, rows),
     createCard(null,
         hasTwoViews && html('nav', {class: 'tabs', 'aria-label': 'Rows'}, createLinks([
           ['Rows to remove', formatLink(['jobs', job.id]), showsRemovals],
           ['Whole groups', formatLink(['jobs', job.id], {rows: 'all'}), !showsRemovals]])),
         html('div', {class: 'pager'},
             html('span', {}, rows.length < totalCount && `The first ${rows.length} of `, formatQuantity(totalCount, 'row')),
-            createListingDownloads(job, showsRemovals)),
+            createListingDownloads(job, showsRemovals, listing.unlisted_row_count > 0)),
         createRowTable(rule, listing, rows),
         listing.omitted_columns.length > 0 && createHint('Not listed, because of their type: ', createColumnList(listing.omitted_columns))),
-    createListingForm(job, listing.columns),
+    form,
   ];
 }
 
 /** NULLs and orphans violate their rule each by itself. */
 function hasGroups(rule) {
   return !rule.references && !(rule.not_null?.length > 0);
+}
+
+/** Rows that only lack a value are often different entities. `rows` may omit such a group. */
+function createNullsNote(rule, {columns: columnNames, struct_fields: structFields, listed_row_count: listedCount}, rows) {
+  if (!hasGroups(rule) || rule.nulls !== 'equal' || rule.lhs.length === 0) {
+    return null;
+  }
+  const indexes = findRuleColumns(rule.lhs, columnNames, structFields).map((name) => columnNames.indexOf(name));
+  const text = 'Rows with a NULL in the LHS form a group only because NULL equals NULL here. To leave them out, change NULLs under Options.';
+  if (rows.some(({values}) => indexes.some((index) => values[index] === null))) {
+    return createNotice('warning', html('strong', {}, text));
+  }
+  return (rows.length < listedCount || !rule.lhs.every((name) => columnNames.includes(name))) && createHint(text);
 }
 
 function describeCounts(rule, listing) {
@@ -80,9 +93,12 @@ function createRowTable(rule, {columns: columnNames, struct_fields: structFields
   ], rows, 'The row limit has cut off every row to remove.', 'rows');
 }
 
-/** Creates the form that repeats a listing with other options. It offers a choice among `columnNames`. */
-export function createListingForm(job, columnNames = []) {
+/** Creates the form that repeats a listing with other options. */
+export async function createListingForm(job, signal) {
   const {violations: rule, nulls, columns, exclude_columns: excludedColumns} = job.options;
+  const {snapshots} = await fetchJson(['snapshots'], {signal});
+  const columnNames = (snapshots.find(({id}) => id === job.snapshot_id)?.columns ?? [])
+      .filter((column) => !column.unsupported_reason && !excludedColumns.includes(column.name)).map(({name}) => name);
   const submitListing = createListingSubmitter(job);
   const picker = createColumnPicker('columns', OPTION_LABELS['--columns'], [...new Set([...columnNames, ...columns])], columns);
   const columnTypes = createColumnTypeField(job.options.column_types);
@@ -105,7 +121,7 @@ export function createListingForm(job, columnNames = []) {
       createField(OPTION_LABELS['--where'], html('input', {name: 'where', value: rule.where, placeholder: 'status <> \'cancelled\''})),
       columnTypes.element,
       createField(OPTION_LABELS['--limit'], html('input', {name: 'limit', type: 'number', min: 1, value: rule.limit, placeholder: 'none'})),
-      columnNames.length > 0 && picker.element,
+      picker.element,
       createSubmitButton('List again'));
   return createCard('Options', createHint(createRuleLabel(rule)), form);
 }

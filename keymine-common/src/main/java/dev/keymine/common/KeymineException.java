@@ -1,8 +1,21 @@
 package dev.keymine.common;
 
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +56,42 @@ public class KeymineException extends RuntimeException {
     } else if (failure instanceof OutOfMemoryError) {
       code = ErrorCode.MEMORY_EXHAUSTED;
     }
-    return new KeymineException(code, failure.toString(), failure);
+    // The class of an unexpected failure helps to find the bug.
+    boolean isExpected =
+        code != ErrorCode.INTERNAL
+            || failure instanceof IOException
+            || failure instanceof UncheckedIOException;
+    return new KeymineException(
+        code, isExpected ? describeCause(failure) : failure.toString(), failure);
+  }
+
+  /**
+   * Returns the cause of {@code failure} for users: without the name of a Java class, unless
+   * nothing else is known.
+   */
+  public static String describeCause(Throwable failure) {
+    Throwable cause = failure.getCause();
+    String message = failure.getMessage();
+    if (cause != null && (message == null || message.equals(cause.toString()))) {
+      return describeCause(cause);
+    }
+    return switch (failure) {
+      case NoSuchFileException _ -> "no such file or directory: " + message;
+      case AccessDeniedException _ -> "permission denied: " + message;
+      case FileAlreadyExistsException _ -> "file exists: " + message;
+      case NotDirectoryException _ -> "not a directory: " + message;
+      case DirectoryNotEmptyException _ -> "directory not empty: " + message;
+      case UnknownHostException _ -> "unknown host: " + message;
+      case CharacterCodingException _ -> "invalid text encoding";
+      case OutOfMemoryError _ -> "out of memory: " + message;
+      case InterruptedException _, CancellationException _ -> "cancelled";
+      case Throwable _ when message != null -> message;
+      case EOFException _ -> "the data ends early";
+      case ConnectException _ -> "cannot connect";
+      case ClosedChannelException _ -> "the file or connection is closed";
+      case TimeoutException _ -> "timed out";
+      default -> failure.toString();
+    };
   }
 
   public ErrorCode getCode() {

@@ -147,7 +147,7 @@ record StreamingSink(
       } catch (IOException | IllegalArgumentException e) {
         throw InputErrors.createInvalidInput(
             entry.file().path(),
-            "cannot read the streaming query's log: " + e.getClass().getSimpleName());
+            "cannot read the streaming query's log, or an entry is not JSON with a valid path");
       }
     }
     return entriesByName;

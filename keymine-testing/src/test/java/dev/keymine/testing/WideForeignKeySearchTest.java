@@ -47,13 +47,13 @@ class WideForeignKeySearchTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "H50", message = "maxMatchBytes")
+  @ExpectedFailure(bug = "H50", message = "pairs of columns with common values")
   void completesIfTheCountsTakeMostOfThePool() throws IOException {
     assertFindsTheEqualColumns(findInclusions(List.of(24L << 20), COLUMN_COUNT, 20));
   }
 
   @Test
-  @ExpectedFailure(bug = "H50", message = "maxMatchBytes")
+  @ExpectedFailure(bug = "H50", message = "pairs of columns with common values")
   void completesIfTheCountsExceedThePoolOfAnotherWorker() throws IOException {
     assertFindsTheEqualColumns(
         findInclusions(List.of(64L << 20, 12L << 20), COLUMN_COUNT, ROW_COUNT));
@@ -63,7 +63,7 @@ class WideForeignKeySearchTest {
   void refusesCountsThatDoNotFit() {
     assertThatThrownBy(() -> findInclusions(12 << 20, COLUMN_COUNT))
         .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
-        .hasMessageContainingAll("maxMatchBytes", "fewer tables");
+        .hasMessageContainingAll("pairs of columns with common values", "fewer tables");
   }
 
   private static void assertFindsTheEqualColumns(RuleOutcome outcome) {

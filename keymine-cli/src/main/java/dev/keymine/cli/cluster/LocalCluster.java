@@ -256,7 +256,10 @@ public final class LocalCluster {
       }
       return process;
     } catch (IOException e) {
-      throw new KeymineException(ErrorCode.UNAVAILABLE, "Cannot start " + node.id() + ": " + e, e);
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE,
+          "Cannot start " + node.id() + ": " + KeymineException.describeCause(e),
+          e);
     }
   }
 

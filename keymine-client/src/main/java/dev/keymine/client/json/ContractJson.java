@@ -113,12 +113,13 @@ public final class ContractJson {
         ColumnTypeJson.FIELD_NAME,
         "nulls");
     List<Rule> rules = new ArrayList<>();
-    for (JsonObject key : contract.getObjects("keys")) {
+    for (JsonObject key : getRules(contract, "keys", "{columns: [order_id, line_number]}")) {
       key.allowOnly("columns", "max_violations", "name", "severity", "where", "nulls");
       rules.add(decodeRule(key, "columns"));
     }
     long nameCount = 0;
-    for (JsonObject dependency : contract.getObjects("dependencies")) {
+    for (JsonObject dependency :
+        getRules(contract, "dependencies", "{lhs: [postcode], rhs: [city]}")) {
       dependency.allowOnly("lhs", "rhs", "max_violations", "name", "severity", "where", "nulls");
       List<String> lhs = decodeNames(dependency, "lhs");
       List<String> rhsColumns = decodeNames(dependency, "rhs");
@@ -145,7 +146,7 @@ public final class ContractJson {
       if (element instanceof String column) {
         notNullColumns.add(column);
       } else {
-        JsonObject rule = new JsonObject().set("not_null", element).getObject("not_null");
+        JsonObject rule = toRule("not_null", element, "{columns: [order_id]}");
         rule.allowOnly("columns", "max_violations", "name", "severity", "where");
         notNullRules.add(decodeRule(rule, "columns"));
       }
@@ -162,9 +163,32 @@ public final class ContractJson {
             ? decodeChange(
                 expandScalar(contract, "row_count_change", "max_decrease", "max_increase"))
             : null,
-        contract.getObjects("foreign_keys").stream()
+        getRules(
+                contract,
+                "foreign_keys",
+                "{columns: [customer_id], references: {table: customers, columns: [id]}}")
+            .stream()
             .map(key -> decodeForeignKey(key, tables))
             .toList());
+  }
+
+  private static List<JsonObject> getRules(JsonObject contract, String name, String example) {
+    if (contract.hasValue(name) && !(contract.get(name) instanceof List<?>)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "'%s' must be a list of rules, such as [%s]".formatted(name, example));
+    }
+    return contract.getList(name).stream().map(rule -> toRule(name, rule, example)).toList();
+  }
+
+  private static JsonObject toRule(String listName, @Nullable Object rule, String example) {
+    if (!(rule instanceof Map<?, ?>)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Each item of '%s' must be a rule such as %s, not '%.100s'"
+              .formatted(listName, example, rule));
+    }
+    return new JsonObject().set(listName, rule).getObject(listName);
   }
 
   private static Rule decodeForeignKey(JsonObject key, JsonObject tables) {

@@ -193,7 +193,7 @@ public final class JsonObject extends AbstractMap<String, @Nullable Object> {
   private static JsonObject toObject(String name, @Nullable Object value) {
     return value instanceof JsonObject object
         ? object
-        : new JsonObject(cast(name, value, Map.class, "an object"));
+        : new JsonObject(cast(name, value, Map.class, "an object of the form {name: value}"));
   }
 
   private static <T> T cast(String name, @Nullable Object value, Class<T> type, String expected) {

@@ -96,7 +96,7 @@ final class MemoryArbiter {
       recordRefusal(account, bytes);
       throw new KeymineException(
           ErrorCode.MEMORY_EXHAUSTED,
-          "Cannot reserve %d bytes: reservedBytes=%d, claimedBytes=%d, capacityBytes=%d"
+          "Cannot reserve %d bytes: %d are reserved and %d claimed, of %d"
               .formatted(bytes, reservedBytes, claimedBytes, capacityBytes));
     }
     account.jobs.computeIfAbsent(tag.jobId(), _ -> new Job(preemption)).reservedBytes += bytes;

@@ -109,7 +109,7 @@ public final class MemoryPool implements Memory {
       if (!remaining.hasNext()) {
         throw new KeymineException(
             ErrorCode.MEMORY_EXHAUSTED,
-            "Cannot reserve %d bytes: reservedBytes=%d, withheldBytes=%d, capacityBytes=%d"
+            "Cannot reserve %d bytes: %d are reserved and %d withheld, of %d"
                 .formatted(bytes, reservedBytes.get(), countWithheldBytes(), capacityBytes));
       }
       remaining.next().accept(Math.max(0, reservedBytes.get() + bytes - limitBytes));

@@ -156,7 +156,10 @@ public final class CheckpointStore {
                   .request())
           .sets();
     } catch (IOException e) {
-      throw new KeymineException(ErrorCode.STATE_LOST, "Cannot read " + file + ": " + e, e);
+      throw new KeymineException(
+          ErrorCode.STATE_LOST,
+          "Cannot read " + file + ": " + KeymineException.describeCause(e),
+          e);
     }
   }
 

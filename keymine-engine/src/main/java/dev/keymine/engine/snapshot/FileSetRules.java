@@ -235,7 +235,7 @@ public final class FileSetRules {
     if (definition.expectedShardCount() != SnapshotDefinition.ANY_SHARD_COUNT) {
       throw new KeymineException(
           ErrorCode.INVALID_INPUT,
-          "Nothing states which files %s must have (fileCount=%d), so a lost or an extra file would go unnoticed; pass --expect-shards N with the number that the load wrote%s, or --expect-shards any to take the files that exist"
+          "Nothing states which files %s must have (%d found), so a lost or an extra file would go unnoticed; pass --expect-shards N with the number that the load wrote%s, or --expect-shards any to take the files that exist"
               .formatted(
                   String.join(", ", definition.patterns()),
                   selectedPaths.size(),

@@ -77,7 +77,10 @@ public final class DurableFiles {
     }
     ErrorCode code =
         Thread.currentThread().isInterrupted() ? ErrorCode.CANCELLED : ErrorCode.INTERNAL;
-    return new KeymineException(code, "Storage in " + directory + " failed: " + failure, failure);
+    return new KeymineException(
+        code,
+        "Storage in " + directory + " failed: " + KeymineException.describeCause(failure),
+        failure);
   }
 
   /** Returns whether {@link #classifyFailure} attributed {@code failure} to a disk. */

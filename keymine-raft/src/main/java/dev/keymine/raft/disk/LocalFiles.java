@@ -112,7 +112,9 @@ public final class LocalFiles {
         throw DurableFiles.classifyFailure(directory, e);
       }
       throw new KeymineException(
-          ErrorCode.UNAVAILABLE, "Cannot read " + getPath(file) + ": " + e, e);
+          ErrorCode.UNAVAILABLE,
+          "Cannot read " + getPath(file) + ": " + KeymineException.describeCause(e),
+          e);
     }
   }
 
@@ -126,7 +128,12 @@ public final class LocalFiles {
       boolean isLost = e instanceof EOFException || Files.notExists(getPath(file));
       throw new KeymineException(
           isLost ? ErrorCode.STATE_LOST : ErrorCode.UNAVAILABLE,
-          "Cannot read " + getPath(file) + " at offset " + offset + ": " + e,
+          "Cannot read "
+              + getPath(file)
+              + " at offset "
+              + offset
+              + ": "
+              + KeymineException.describeCause(e),
           e);
     }
   }

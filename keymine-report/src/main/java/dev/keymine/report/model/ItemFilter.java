@@ -26,10 +26,15 @@ public record ItemFilter(
       new ItemFilter(null, 0, Integer.MAX_VALUE, List.of(), List.of(), null);
 
   public ItemFilter {
-    if (minLevel < 0 || maxLevel < minLevel) {
+    if (Math.min(minLevel, maxLevel) < 0) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
-          "The level range is invalid: minLevel=" + minLevel + ", maxLevel=" + maxLevel);
+          "A level must not be negative: " + Math.min(minLevel, maxLevel));
+    }
+    if (maxLevel < minLevel) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The lowest level, %d, is above the highest level, %d".formatted(minLevel, maxLevel));
     }
     columns = List.copyOf(columns);
     lhsColumns = List.copyOf(lhsColumns);

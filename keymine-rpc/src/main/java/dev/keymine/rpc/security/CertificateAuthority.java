@@ -281,6 +281,8 @@ public final class CertificateAuthority {
 
   private static KeymineException createWriteFailure(Path directory, Exception cause) {
     return new KeymineException(
-        ErrorCode.INTERNAL, "Cannot write credentials in " + directory + ": " + cause, cause);
+        ErrorCode.INTERNAL,
+        "Cannot write credentials in " + directory + ": " + KeymineException.describeCause(cause),
+        cause);
   }
 }

@@ -35,7 +35,9 @@ record Call(
         cause instanceof KeymineException known
             ? known
             : new KeymineException(
-                ErrorCode.UNAVAILABLE, "Node " + nodeId + " is unavailable: " + cause, cause);
+                ErrorCode.UNAVAILABLE,
+                "Node " + nodeId + " is unavailable: " + KeymineException.describeCause(cause),
+                cause);
     Thread.startVirtualThread(() -> reply.completeExceptionally(failure));
   }
 }

@@ -78,7 +78,9 @@ public final class SocketTransport implements Transport, AutoCloseable {
         EventLoop.closeChannel(listener);
       }
       throw new KeymineException(
-          ErrorCode.UNAVAILABLE, "Cannot listen on " + config.bindAddress() + ": " + e, e);
+          ErrorCode.UNAVAILABLE,
+          "Cannot listen on " + config.bindAddress() + ": " + KeymineException.describeCause(e),
+          e);
     }
   }
 

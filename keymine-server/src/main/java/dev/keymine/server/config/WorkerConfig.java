@@ -33,7 +33,7 @@ public record WorkerConfig(
     if (driverMemoryBytes <= 0) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
-          "driverMemoryBytes=%d must be positive; the heap must exceed memoryBytes=%d"
+          "The memory for drivers must be positive, not %d bytes; the heap must exceed the memory pool of %d bytes"
               .formatted(driverMemoryBytes, engine.memoryBytes()));
     }
   }

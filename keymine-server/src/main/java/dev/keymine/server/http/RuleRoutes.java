@@ -156,12 +156,13 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
     Writer text = new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8));
     text.write(empty, 0, rowsOffset);
     AtomicReference<String> separator = new AtomicReference<>("");
-    subset.copyRows(
-        file,
-        row ->
-            text.append(separator.getAndSet(","))
-                .append(RuleReportJson.encodeRow(file.getTypes(), row).format()));
-    text.append(empty.substring(rowsOffset)).flush();
+    long matchingCount =
+        subset.copyAndCountRows(
+            file,
+            row ->
+                text.append(separator.getAndSet(","))
+                    .append(RuleReportJson.encodeRow(file.getTypes(), row).format()));
+    text.append("],\"matching_row_count\":" + matchingCount + "}").flush();
   }
 
   private void sendParquet(Exchange exchange, ViolationFile file, long fileBytes, RowSubset subset)

@@ -61,7 +61,9 @@ final class CacheLock {
           ErrorCode.CONFLICT, "Another worker uses the cache directory " + directory, e);
     } catch (IOException e) {
       throw new KeymineException(
-          ErrorCode.INVALID_ARGUMENT, "Cannot lock " + lockFile + ": " + e, e);
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot lock " + lockFile + ": " + KeymineException.describeCause(e),
+          e);
     }
   }
 

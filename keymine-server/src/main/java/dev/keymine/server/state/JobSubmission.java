@@ -63,7 +63,7 @@ public record JobSubmission(
     if (options.maxLhs() < -1 || options.timeoutMillis() < 0 || options.reducerCount() < 0) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
-          "Job options must not be negative: maxLhs=%d, timeoutMillis=%d, reducerCount=%d"
+          "Job options must not be negative: max_lhs=%d, timeout_millis=%d, reducers=%d"
               .formatted(options.maxLhs(), options.timeoutMillis(), options.reducerCount()));
     }
     // The lists are stored with the job, and repeated names could make them megabytes long.

@@ -1279,6 +1279,7 @@ components:
         violating_group_count: {type: integer, format: int64}
         removal_row_count: {type: integer, format: int64}
         listed_row_count: {type: integer, format: int64, description: "All stored rows, whatever the limit"}
+        matching_row_count: {type: integer, format: int64, description: "The stored rows that the parameter keep selects, whatever the limit; only with rows"}
         unlisted_row_count: {type: integer, format: int64, description: The further rows that the job's own limit has cut off}
         selected_row_count: {type: [integer, "null"], format: int64, description: "The rows that 'where' selects; null if a release before 0.4.0 stored the listing"}
         types: {$ref: "#/components/schemas/Names", description: "By column, as the snapshot names them"}
@@ -1352,7 +1353,7 @@ components:
             deleted_row_count: {type: [integer, "null"], format: int64, description: The other rows of the earlier job. Null if the job is older than 0.3.0.}
             agree_set_count: {type: integer, format: int64, description: The earlier counterexamples whose rows still exist}
             lost_agree_set_count: {type: [integer, "null"], format: int64, description: The other earlier counterexamples. Null if the job is older than 0.3.0.}
-        no_previous_reason: {type: [string, "null"], description: "Why the search took nothing over, as text. Only the job's owner and admins see it."}
+        no_previous_reason: {type: [string, "null"], description: "Why the search took nothing over, as text; null with reused_job. Only the job's owner and admins see it."}
         submitted_at: {type: [string, "null"], format: date-time}
         started_at: {type: [string, "null"], format: date-time}
         finished_at: {type: [string, "null"], format: date-time}

@@ -88,7 +88,10 @@ public record IcebergCatalogs(Path configurationFile) {
     } catch (IOException | IllegalArgumentException e) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
-          "Cannot read the file of " + ENVIRONMENT_VARIABLE + ": " + e,
+          "Cannot read the file of "
+              + ENVIRONMENT_VARIABLE
+              + ": "
+              + KeymineException.describeCause(e),
           e);
     }
     Map<String, String> properties = new HashMap<>();

@@ -22,6 +22,7 @@ import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 import org.openqa.selenium.support.ui.ExpectedConditions;
@@ -115,6 +116,18 @@ final class Browser implements AutoCloseable {
 
   void typeText(String fieldName, String text) {
     findField(fieldName).sendKeys(text);
+  }
+
+  /** Sends {@code keys} to the element that has the focus. */
+  void pressKeys(CharSequence... keys) {
+    new Actions(driver).sendKeys(keys).perform();
+  }
+
+  /** Returns the name of the focused field, or the text of another focused element. */
+  String getFocusedLabel() {
+    return runScript(
+        "const {name, tagName, textContent} = document.activeElement;"
+            + " return tagName === 'BODY' ? '' : name || textContent");
   }
 
   void selectValue(String fieldName, String value) {

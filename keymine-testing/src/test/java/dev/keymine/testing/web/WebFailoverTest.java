@@ -166,6 +166,29 @@ class WebFailoverTest {
   }
 
   @Test
+  void asksForTheTokenOnlyAtTheNextLeader() throws IOException {
+    JsonObject leader = getLeader();
+    String leaderUrl = leader.getString("url");
+    String followerUrl =
+        config.coordinators().stream()
+            .filter(url -> !url.equals(leaderUrl))
+            .findFirst()
+            .orElseThrow();
+    // The target of "Continue on", before the followers notice the failure.
+    browser.openUrl(followerUrl + "/?failed_url=" + leaderUrl + "#/workers");
+    assertThat(browser.waitForText("Sign in")).doesNotContain("Token");
+    browser.saveScreenshot("waiting-for-leader");
+    killNode(leader.getString("id"));
+    try {
+      browser.typeText("token", config.token() + "\n");
+      browser.waitForText(leader.getString("id") + " down");
+      browser.clickLabel("Sign out");
+    } finally {
+      cluster.startNodes();
+    }
+  }
+
+  @Test
   void offersNoOtherCoordinatorIfAWorkerFails() throws IOException {
     signIn(getLeader().getString("url"));
     browser.clickLabel("Upload");

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 
 /** Jobs and their results, on a table whose names and values resemble markup. */
 class WebPageTest extends WebTestBase {
@@ -257,9 +258,17 @@ class WebPageTest extends WebTestBase {
     browser.typeText("table", "renamed");
     browser.clickLabel("Download");
     assertThat(waitForDownload("orders-decomposition.sql")).content().contains("\"renamed\"");
+    browser.waitForText("CREATE TABLE \"renamed_main\"");
+  }
 
+  @Test
+  void downloadsTheItemsOfTheAppliedFilter() {
+    submitJob();
     browser.clickLabel("All items");
-    browser.selectValue("kind", "key");
+    browser.waitForText("1 to 50 of ");
+    browser.openUrl(browser.getUrl() + "?kind=key");
+    browser.waitUntil("the filter", _ -> browser.getFieldValue("kind").equals("key"));
+    browser.selectValue("kind", "fd");
     browser.clickLabel("Download as CSV");
     assertThat(waitForDownload("orders-csv.csv")).content().contains("key,").doesNotContain("fd,");
   }
@@ -406,6 +415,137 @@ class WebPageTest extends WebTestBase {
     submitJob();
     browser.waitForText("Top dependencies");
     assertThat(String.join("", browser.listTexts(".diagram text"))).contains(LONG_NAME);
+  }
+
+  @Test
+  void saysWhatAnEarlyTimeoutLeftUnchecked() throws IOException {
+    String jobId = runJob("orders");
+    browser.replaceInResponses("\"state\": ?\"complete\"", "\"state\":\"partial\"");
+    browser.replaceInResponses("\"levels_checked\": ?\\[[^\\]]*\\]", "\"levels_checked\":[]");
+    browser.replaceInResponses(
+        "^(?=.*\"constant_columns\")(.*)\\}\\s*$",
+        "$1,\"complete\":false,\"checked_level\":-1,\"keys\":[],\"key_count\":0,\"dependencies\":[],\"equivalent_columns\":[]}");
+    browser.runScript("location.hash = '#/jobs/%s'".formatted(jobId));
+    String text = browser.waitForText("Constant columns");
+    browser.saveScreenshot("not-checked");
+    browser.reloadPage();
+    assertThat(text)
+        .contains("Best keys\nNot checked", "Equivalent columns\nNot checked")
+        .contains("Constant columns\nNot checked", "Keys\nnot checked");
+  }
+
+  @Test
+  void saysThatEquivalencesNeedLevelOne() {
+    browser.clickLabel("New job");
+    browser.selectValue("snapshot", "orders");
+    browser.typeText("max_lhs", "0\n");
+    assertThat(browser.waitForText("Constant columns"))
+        .contains("Equivalent columns\nNot checked", "Constant columns\nNone found");
+    browser.clickLabel("All items");
+    browser.waitForText("No item matches in the checked levels");
+  }
+
+  @Test
+  void namesOnlyTheJobThatAnswersARepeatedOne() throws IOException {
+    uploadFile("twice.csv", "a,b\n1,5\n2,5\n");
+    browser.clickLabel("Jobs");
+    String firstId = runJob("twice");
+    String jobId = runJob("twice");
+    browser.runScript("location.hash = '#/jobs/%s'".formatted(firstId));
+    browser.waitForText("nothing reused");
+    browser.runScript("location.hash = '#/jobs/%s'".formatted(jobId));
+    assertThat(browser.waitForText("answered from job")).doesNotContain("nothing reused");
+  }
+
+  @Test
+  void animatesTheProgressOfAnUnknownTotal() throws IOException {
+    String jobId = runJob("orders");
+    browser.replaceInResponses("\"state\": ?\"complete\"", "\"state\":\"running\"");
+    browser.runScript("location.hash = '#/jobs/%s'".formatted(jobId));
+    browser.waitForText("Keys so far");
+    String animationCount =
+        browser.runScript("return document.querySelector('progress')?.getAnimations().length");
+    browser.saveScreenshot("progress-unknown");
+    browser.reloadPage();
+    assertThat(animationCount).isEqualTo("1");
+  }
+
+  @Test
+  void searchesTheJobsOfExactlyOneSnapshotName() throws IOException {
+    createSnapshot("sales", "*.csv");
+    createSnapshot("sales_eu", "*.csv");
+    String jobId = runJob("sales");
+    runJob("sales_eu");
+    browser.clickLabel("Snapshots");
+    browser.clickLabel("sales");
+    browser.clickLabel("Search all jobs for this name");
+    assertThat(browser.waitForText("Finished")).contains(jobId).doesNotContain("sales_eu");
+    browser.saveScreenshot("jobs-exact");
+    browser.selectValue("match", "");
+    browser.clickLabel("Filter");
+    browser.waitForText("sales_eu");
+  }
+
+  @Test
+  void keepsTheFocusOnTheFormat() {
+    submitJob();
+    browser.clickLabel("Export");
+    browser.typeText("format", Keys.ARROW_DOWN.toString());
+    browser.waitForText("CREATE TABLE");
+    assertThat(browser.getFocusedLabel()).isEqualTo("format");
+    browser.pressKeys(Keys.ARROW_DOWN, Keys.ARROW_DOWN, Keys.ARROW_UP);
+    browser.waitForText("combination_of_columns");
+    browser.reloadPage();
+    assertThat(browser.getFieldValue("format")).isEqualTo("dbt");
+  }
+
+  @Test
+  void keepsTheFocusWhenAViewIsRedrawn() {
+    submitJob();
+    browser.clickLabel("All items");
+    browser.waitForText("1 to 50 of ");
+    assertThat(browser.getFocusedLabel()).isEqualTo("All items");
+    browser.clickLabel("Next");
+    browser.waitForText("51 to 100 of ");
+    browser.pressKeys(Keys.ENTER);
+    browser.waitForText("101 to ");
+    browser.clickLabel("Previous");
+    browser.waitForText("51 to 100 of ");
+    browser.pressKeys(Keys.ENTER);
+    browser.waitForText("1 to 50 of ");
+    assertThat(browser.getFocusedLabel()).isEqualTo("Previous");
+    browser.typeText("max_level", "0\n");
+    browser.waitForText("No item matches");
+    assertThat(browser.getFocusedLabel()).isEqualTo("max_level");
+    browser.typeText("lhs", "m3\n");
+    browser.pressKeys(Keys.TAB, Keys.ENTER);
+    assertThat(browser.getFocusedLabel()).isEqualTo("lhs");
+  }
+
+  @Test
+  void keepsTheFocusOnAButtonThatWasDisabled() {
+    browser.clickLabel("Snapshots");
+    browser.clickLabel("orders");
+    browser.waitForText("Sharing");
+    browser.limitUploadRate(100);
+    try {
+      browser.clickLabel("Save readers");
+      browser.waitForText("Saved.");
+    } finally {
+      browser.limitUploadRate(-1);
+    }
+    assertThat(browser.getFocusedLabel()).isEqualTo("Save readers");
+  }
+
+  @Test
+  void explainsAReversedRangeOfLevels() {
+    submitJob();
+    browser.clickLabel("All items");
+    browser.typeText("min_level", "5");
+    browser.typeText("max_level", "2\n");
+    browser.waitUntil("an error", _ -> !browser.listTexts("main .error").isEmpty());
+    assertThat(waitForRefusal(400, "Filter"))
+        .contains("The lowest level, 5, is above the highest level, 2");
   }
 
   private void createSnapshot(String name, String pattern) {

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Contracts, listings of violations, and the judgment of items. */
 class WebRulesTest extends WebTestBase {
@@ -101,9 +103,11 @@ class WebRulesTest extends WebTestBase {
     browser.selectValue("lhs", "vat");
     browser.clickLabel("Check");
     browser.clickLabel("List rows");
-    assertThat(browser.waitForText("List again"))
-        .contains("only if NULL equals NULL")
-        .doesNotContain("--");
+    browser.selectValue("nulls", "");
+    browser.clickLabel("List again");
+    browser.waitForText("only if NULL equals NULL");
+    assertThat(browser.waitForText("List again")).doesNotContain("--");
+
     browser.saveScreenshot("violations-nulls");
     browser.selectValue("nulls", "distinct");
     browser.selectValue("rows", "minority");
@@ -257,6 +261,109 @@ class WebRulesTest extends WebTestBase {
     assertThat(waitForDownload("semicolon-decomposition.sql"))
         .content()
         .contains("PRIMARY KEY (\"post;code\")");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"80, 120, 60 rows, 60", "200, 300, The first 100 of 150 rows, 150"})
+  void countsTheRowsOfALimitedDownload(
+      int pairCount, int rowLimit, String expectedText, int expectedRowCount) throws IOException {
+    uploadFile(
+        "pairs" + pairCount + ".csv",
+        IntStream.range(0, 2 * pairCount)
+            .mapToObj(row -> "%d,%d\n".formatted(row / 2, row))
+            .collect(Collectors.joining("", "id,line\n", "")));
+    listDuplicates("id");
+    browser.typeText("limit", rowLimit + "\n");
+    browser.waitForText("The row limit has cut off");
+    browser.saveScreenshot("violations-limited");
+    assertThat(browser.listTexts(".pager > span")).containsExactly(expectedText);
+    browser.clickLabel("Download as CSV");
+    assertThat(waitForDownload("pairs" + pairCount + "-violations-to-remove.csv"))
+        .content()
+        .hasLineCount(expectedRowCount + 1);
+  }
+
+  @Test
+  void listsRowsInTheNullModeOfTheSummary() throws IOException {
+    uploadFile(
+        "null-lhs.csv",
+        IntStream.range(0, 400)
+            .mapToObj(row -> "%d,%s\n".formatted(row, row < 2 ? "" : "v" + row))
+            .collect(Collectors.joining("", "id,vat\n", "")));
+    browser.clickLabel("Profile");
+    browser.clickLabel("Submit");
+    browser.clickLabel("List rows");
+    assertThat(browser.waitForText("List again"))
+        .contains("Removing 1 row would make it hold", "only because NULL equals NULL");
+    browser.saveScreenshot("violations-equal-nulls");
+  }
+
+  @Test
+  void offersAllColumnsAfterAListingOfOne() throws IOException {
+    uploadFile("picked.csv", "id,city,name\n1,Oslo,a\n1,Bergen,b\n");
+    listDuplicates("id");
+    browser.selectValue("columns", "city");
+    browser.clickLabel("List again");
+    browser.waitForText("1 column selected");
+    browser.waitForText("List again");
+    assertThat(browser.listTexts("[name=columns] option")).endsWith("id", "city", "name");
+  }
+
+  @Test
+  void showsTheFormOfARuleThatIsOnlyAName() throws IOException {
+    uploadFile("shorthand.csv", "shipment_id,b\n1,5\n2,5\n");
+    runContract("keys: [shipment_id]");
+    assertThat(waitForAlert(400)).contains("{columns: [order_id, line_number]}", "shipment_id");
+  }
+
+  @Test
+  void wrapsWideNamesInTheDiagram() throws IOException {
+    // The Roman numerals are wide also where no font has the ideographs.
+    String name = "\u90f5\u4fbf\u756a\u53f7\u2167\u2167\u2167".repeat(4);
+    uploadFile(
+        "wide-names.csv",
+        IntStream.range(0, 400)
+            .mapToObj(row -> "%d,p%d,c%d,d%d\n".formatted(row, row % 40, row % 4, row % 5))
+            .collect(Collectors.joining("", "id,%1$s,%1$s1,%1$s2\n".formatted(name), "")));
+    browser.clickLabel("Profile");
+    browser.clickLabel("Submit");
+    browser.waitForText("Top dependencies");
+    browser.saveScreenshot("diagram-wide-names");
+    assertThat(String.join("", browser.listTexts(".diagram text"))).contains(name + "2");
+    assertThat(
+            browser.runScript(
+                """
+                const width = document.querySelector('.diagram rect').getBBox().width;
+                return [...document.querySelectorAll('.diagram text')]
+                    .filter((text) => text.getBBox().x + text.getBBox().width > width).length;
+                """))
+        .isEqualTo("0");
+  }
+
+  @Test
+  void startsTheSeriesThatAContractNames() throws IOException {
+    uploadFile("load-1.csv", "a,b\n1,5\n2,5\n3,5\n4,5\n");
+    String contract = "row_count_change: {series: loads, max_decrease: 10%}";
+    runContract(contract);
+    assertThat(waitForAlert(404))
+        .contains("you have no series 'loads'", "previous_rows")
+        .doesNotContain("--previous");
+    browser.typeText("series", "loads\n");
+    browser.waitForText("The baseline of loads is 4 rows");
+    browser.saveScreenshot("series");
+    uploadFile("load-2.csv", "a,b\n1,5\n2,5\n");
+    runContract(contract);
+    assertThat(browser.waitForText("Failed: 1 of 1")).contains("From 4 in load-1");
+  }
+
+  @Test
+  void listsTheRowsOfACheckWithItsColumnTypes() throws IOException {
+    uploadFile("typed.csv", "id,shipped\n1,31.12.26\n1,08.01.27\n1,09.01.27\n");
+    browser.typeText("column_types", "shipped=date:dd.MM.yy");
+    runContract("keys: [{columns: [id], where: \"shipped >= '2027-01-01'\"}]");
+    browser.clickLabel("List rows");
+    assertThat(browser.waitForText("List again")).contains("08.01.27").doesNotContain("31.12.26");
+    assertThat(browser.getFieldValue("column_types")).isEqualTo("shipped=date:dd.MM.yy");
   }
 
   private void listDuplicates(String columnName) {

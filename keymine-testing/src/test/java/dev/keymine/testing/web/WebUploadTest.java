@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -203,6 +204,50 @@ class WebUploadTest extends WebTestBase {
     assertThat(browser.getFieldValue("snapshot")).isEqualTo("Ubersicht_Marz");
     chooseFile("-draft.csv", PAIRS);
     assertThat(browser.getFieldValue("snapshot")).isEqualTo("draft");
+  }
+
+  @Test
+  void suggestsANameWithTheDateBetweenDots() throws IOException {
+    browser.clickLabel("Upload");
+    chooseFile("orders.2027-01-08.csv.gz", PAIRS);
+    assertThat(browser.getFieldValue("snapshot")).isEqualTo("orders.2027-01-08");
+    chooseFile("orders.2027-01-09.csv", PAIRS);
+    submitUpload();
+    browser.waitForText("No job has used");
+    assertThat(browser.listTexts("h1")).containsExactly("orders.2027-01-09");
+  }
+
+  @Test
+  void namesTheCauseOfATruncatedFile() throws IOException {
+    Path file = downloadDirectory.resolveSibling("truncated.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(PAIRS.getBytes(StandardCharsets.UTF_8));
+    }
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 16));
+    browser.clickLabel("Upload");
+    browser.typeText("file", file.toString());
+    submitUpload();
+    assertThat(waitForRefusal(422, "the file ends early")).doesNotContain("Exception");
+  }
+
+  @Test
+  void asksForTheNewTokenAfterARotation() {
+    JsonObject user = new JsonObject().set("name", "rotated");
+    String token =
+        sendRequest(ApiRequest.create("POST", "users").withBody(user)).getString("token");
+    browser.clickLabel("Sign out");
+    browser.typeText("token", token + "\n");
+    browser.clickLabel("Upload");
+    browser.reloadPage();
+    browser.waitForText("CSV options");
+    String newToken =
+        sendRequest(
+                ApiRequest.create("POST", "users", "rotated", "token").withBody(new JsonObject()))
+            .getString("token");
+    browser.clickLabel("Jobs");
+    waitForRefusal(401, "unknown or revoked");
+    browser.typeText("token", newToken + "\n");
+    browser.waitForText("Queue");
   }
 
   @Test

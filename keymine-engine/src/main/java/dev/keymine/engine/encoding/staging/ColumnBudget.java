@@ -83,7 +83,7 @@ public final class ColumnBudget {
   public static KeymineException createFailure(String workerId, long maxColumnCount) {
     return new KeymineException(
         ErrorCode.MEMORY_EXHAUSTED,
-        "The staged and encoded shards in use on %s exceed maxColumnCount=%d"
+        "The staged and encoded shards in use on %s exceed the limit of %d columns"
             .formatted(workerId, maxColumnCount));
   }
 

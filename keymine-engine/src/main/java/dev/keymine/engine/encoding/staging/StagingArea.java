@@ -241,7 +241,10 @@ public final class StagingArea implements AutoCloseable {
       }
       throw switch (e.getCode()) {
         case INVALID_INPUT, LIMIT_EXCEEDED, NOT_FOUND, PERMISSION_DENIED ->
-            new KeymineException(ErrorCode.SHARD_UNAVAILABLE, path + " has changed: " + e, e);
+            new KeymineException(
+                ErrorCode.SHARD_UNAVAILABLE,
+                path + " has changed: " + KeymineException.describeCause(e),
+                e);
         default -> e;
       };
     }
@@ -288,7 +291,7 @@ public final class StagingArea implements AutoCloseable {
           runBytes > maxBytes - maxBytes / HEADROOM_DIVISOR
               ? ErrorCode.LIMIT_EXCEEDED
               : ErrorCode.MEMORY_EXHAUSTED,
-          "The staged and encoded shards in use on %s exceed maxObjectBytes=%d, of which this snapshot takes %d; use fewer and larger files, more workers or a larger heap"
+          "The staged and encoded shards in use on %s exceed the limit of %d heap bytes, of which this snapshot takes %d; use fewer and larger files, more workers or a larger heap"
               .formatted(context.config().workerId(), maxBytes, runBytes));
     }
     displaceBlocks();
@@ -304,7 +307,7 @@ public final class StagingArea implements AutoCloseable {
         && encodedShards.estimateHeapBytes() > maxBytes + maxBytes / HEADROOM_DIVISOR) {
       throw new KeymineException(
           ErrorCode.MEMORY_EXHAUSTED,
-          "The encoded shards in use on %s exceed maxObjectBytes=%d"
+          "The encoded shards in use on %s exceed the limit of %d heap bytes"
               .formatted(context.config().workerId(), maxBytes));
     }
   }

@@ -86,7 +86,7 @@ public final class CacheDirectory {
           && !(usesLastEvictor && lastEvictor.getAsBoolean())) {
         throw new KeymineException(
             ErrorCode.DISK_FULL,
-            "Cannot write %d bytes to %s: usedBytes=%d, cacheBytes=%d"
+            "Cannot write %d bytes to %s: the cache uses %d of %d bytes"
                 .formatted(bytes, path, usedBytes.get(), capacityBytes));
       }
     }

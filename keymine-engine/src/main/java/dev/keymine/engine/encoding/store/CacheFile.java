@@ -280,7 +280,9 @@ public final class CacheFile {
 
   private synchronized KeymineException createReadFailure(IOException cause) {
     return new KeymineException(
-        ErrorCode.STATE_LOST, "Cannot read cache file " + path + ": " + cause, cause);
+        ErrorCode.STATE_LOST,
+        "Cannot read cache file " + path + ": " + KeymineException.describeCause(cause),
+        cause);
   }
 
   synchronized boolean isPublished() {
@@ -433,7 +435,7 @@ public final class CacheFile {
   private static KeymineException createWriteFailure(IOException cause) {
     return new KeymineException(
         cause instanceof NoSuchFileException ? ErrorCode.STATE_LOST : ErrorCode.DISK_FULL,
-        "Cannot write to the cache directory: " + cause,
+        "Cannot write to the cache directory: " + KeymineException.describeCause(cause),
         cause);
   }
 }

@@ -396,7 +396,10 @@ final class RunState implements JobRegistry.Resource {
         throw failure;
       }
       result.completeExceptionally(
-          new KeymineException(ErrorCode.STATE_LOST, "Step " + stepIndex + " failed: " + e, e));
+          new KeymineException(
+              ErrorCode.STATE_LOST,
+              "Step " + stepIndex + " failed: " + KeymineException.describeCause(e),
+              e));
       throw e;
     }
     return result.join();

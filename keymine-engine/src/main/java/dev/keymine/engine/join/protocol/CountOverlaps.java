@@ -26,7 +26,7 @@ public record CountOverlaps(JobTag tag, ReceivedValues values, long maxMatchByte
     if (matchBytes > maxMatchBytes) {
       throw new KeymineException(
           ErrorCode.LIMIT_EXCEEDED,
-          "The counts of the pairs of columns with common values exceed maxMatchBytes=%d, a quarter of the smallest worker's memory; search fewer tables together, or use a larger heap"
+          "The counts of the pairs of columns with common values exceed %d bytes, a quarter of the smallest worker's memory; search fewer tables together, or use a larger heap"
               .formatted(maxMatchBytes));
     }
   }

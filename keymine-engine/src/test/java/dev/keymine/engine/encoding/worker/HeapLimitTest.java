@@ -80,7 +80,7 @@ class HeapLimitTest {
     Snapshot snapshot = cluster.createSnapshot("large", generateTable(5400, 400), 1);
 
     assertThatThrownBy(() -> cluster.encode(snapshot))
-        .hasMessageContainingAll("maxObjectBytes", "fewer and larger files")
+        .hasMessageContainingAll("heap bytes", "fewer and larger files")
         .isInstanceOfSatisfying(
             KeymineException.class,
             e -> assertThat(e.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
@@ -94,7 +94,7 @@ class HeapLimitTest {
     cluster.assertExact(first, table);
     MemoryPool pool = cluster.getWorker("w0").context().memory();
 
-    assertThatThrownBy(() -> pool.reserve(POOL_BYTES)).hasMessageContaining("withheldBytes");
+    assertThatThrownBy(() -> pool.reserve(POOL_BYTES)).hasMessageContaining("withheld");
 
     pool.reserve(POOL_BYTES * 3 / 4);
     var _ = cluster.call("w0", new DropSnapshot("first"));
