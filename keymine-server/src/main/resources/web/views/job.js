@@ -100,7 +100,7 @@ function describeOptions({options, previous, no_previous_reason: noPreviousReaso
     options.priority !== 'normal' && `${options.priority} priority`,
     !reusedJob && previous && `started from job ${previous.job}, ${formatQuantity(previous.new_row_count, 'new row')}`,
     !reusedJob && previous?.deleted_row_count > 0 && formatQuantity(previous.deleted_row_count, 'deleted row'),
-    noPreviousReason && `nothing reused: ${noPreviousReason}`,
+    !reusedJob && noPreviousReason && `nothing reused: ${noPreviousReason}`,
     reusedJob && `answered from job ${reusedJob}`,
   ].filter(Boolean);
 }

@@ -43,7 +43,7 @@ public final class JobText {
     }
     if (job.hasValue("previous")) {
       rows.add(List.of("previous", formatReuse(job.getObject("previous"))));
-    } else if (job.hasValue("no_previous_reason")) {
+    } else if (job.hasValue("no_previous_reason") && !job.hasValue("reused_job")) {
       rows.add(List.of("previous", "none: " + job.getString("no_previous_reason")));
     }
     rows.add(List.of("levels_checked", formatLevels(job)));

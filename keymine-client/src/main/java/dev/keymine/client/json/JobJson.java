@@ -46,10 +46,7 @@ public final class JobJson {
         .set("result_warning", job.resultWarning())
         .set("reused_job", job.reusedJobId())
         .set("previous", encodeReuse(job.statistics().reuse()))
-        // The statistics of a reused result are those of the job that computed it.
-        .set(
-            "no_previous_reason",
-            job.reusedJobId() == null ? job.statistics().noReuseReason() : null)
+        .set("no_previous_reason", job.statistics().noReuseReason())
         .set("submitted_at", formatTime(job.submitTimeMillis()))
         .set("started_at", formatTime(job.startTimeMillis()))
         .set("finished_at", formatTime(job.finishTimeMillis()));

@@ -1353,7 +1353,7 @@ components:
             deleted_row_count: {type: [integer, "null"], format: int64, description: The other rows of the earlier job. Null if the job is older than 0.3.0.}
             agree_set_count: {type: integer, format: int64, description: The earlier counterexamples whose rows still exist}
             lost_agree_set_count: {type: [integer, "null"], format: int64, description: The other earlier counterexamples. Null if the job is older than 0.3.0.}
-        no_previous_reason: {type: [string, "null"], description: "Why the search took nothing over, as text; null with reused_job. Only the job's owner and admins see it."}
+        no_previous_reason: {type: [string, "null"], description: "Why the search took nothing over, as text; with reused_job, the search of that job. Only the job's owner and admins see it."}
         submitted_at: {type: [string, "null"], format: date-time}
         started_at: {type: [string, "null"], format: date-time}
         finished_at: {type: [string, "null"], format: date-time}
