@@ -6,7 +6,9 @@ import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.driver.SearchConfig.ShuffleMode;
 import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.kernel.region.KernelSelector;
 import dev.keymine.kernel.region.RoundLimits;
+import dev.keymine.kernel.region.SearchKernel;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.report.format.FormatOptions;
@@ -31,7 +33,8 @@ import java.util.stream.IntStream;
 
 /**
  * The settings of one run of the engine that must not change its result. An even {@code shardCount}
- * also selects two-hop routing.
+ * also selects two-hop routing. Workers alternate between the scalar and the vector kernel, and
+ * {@code reducerCount} selects that of the first.
  */
 record EngineScenario(
     int workerCount,
@@ -147,7 +150,15 @@ record EngineScenario(
                     shardCount % 2 == 0 ? Routing.TWO_HOP : Routing.DIRECT,
                     EngineConfig.DEFAULT_COPY_DELAY))
             .toList();
-    return new LocalEngine(configs, driverMemoryBytes, (_, transport) -> transport);
+    LocalEngine engine = new LocalEngine(configs, driverMemoryBytes, (_, transport) -> transport);
+    // A worker loads the vector kernel only after more work than these tables need.
+    SearchKernel vectorKernel = KernelSelector.loadVectorKernel();
+    for (int i = 0; i < workerCount; i++) {
+      if ((i + reducerCount) % 2 == 0 && vectorKernel.isSupported()) {
+        engine.getWorkers().get(i).getContext().kernels().setKernel(vectorKernel);
+      }
+    }
+    return engine;
   }
 
   Snapshot createSnapshot(

@@ -8,17 +8,13 @@ import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.SnapshotSource;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the worker that reads each shard file, for a job that needs no codes. The shards of its
@@ -44,7 +40,7 @@ public final class FileLocator implements SplitSource {
   private final Set<Integer> unreadableIndexes = new HashSet<>();
 
   @GuardedBy("this")
-  private final Map<Integer, String> chosenIds = new HashMap<>();
+  private List<String> chosenIds = List.of();
 
   public FileLocator(List<Snapshot> snapshots) {
     List<Shard> shards = new ArrayList<>();
@@ -78,7 +74,7 @@ public final class FileLocator implements SplitSource {
 
   @Override
   public synchronized String getReaderId(int shardIndex) {
-    return Objects.requireNonNull(chosenIds.get(shardIndex));
+    return chosenIds.get(shardIndex);
   }
 
   /** Stops using one copy of a shard, and returns whether it was the last one. */
@@ -96,46 +92,45 @@ public final class FileLocator implements SplitSource {
   }
 
   private synchronized List<String> chooseReaders(List<WorkerCapacity> workers) {
-    Map<String, Long> loadBytes = new TreeMap<>();
-    workers.forEach(worker -> loadBytes.put(worker.workerId(), 0L));
-    List<String> workerIds = new ArrayList<>();
+    Set<String> workerIds = new TreeSet<>(WorkerCapacity.listIds(workers));
+    SplitAssigner assigner = new SplitAssigner();
     List<String> unreachableIds = new ArrayList<>();
     for (int index = 0; index < union.shards().size(); index++) {
       Shard shard = union.shards().get(index);
-      String workerId = unreadableIndexes.remove(index) ? null : chooseWorker(index, loadBytes);
-      if (workerId == null) {
+      List<String> candidateIds = listCandidates(index, workerIds);
+      if (unreadableIndexes.remove(index) || candidateIds.isEmpty()) {
         // Any copy may return while the job is held.
         failedIds.remove(index);
         unreachableIds.add(shard.id());
-      } else {
-        workerIds.add(workerId);
-        chosenIds.put(index, workerId);
-        loadBytes.merge(workerId, shard.sizeBytes(), Long::sum);
       }
+      boolean isUnconstrained = shard.file() != null && candidateIds.size() == workerIds.size();
+      assigner.addFile(shard.sizeBytes(), isUnconstrained ? List.of() : candidateIds);
     }
     if (!unreachableIds.isEmpty()) {
       throw new ShardsUnreachableException(unreachableIds);
     }
-    return workerIds;
+    chosenIds = assigner.assignSplits(List.copyOf(workerIds));
+    return chosenIds;
   }
 
   /** Keeps the earlier choice, whose worker may have read the file already. */
   @GuardedBy("this")
-  private @Nullable String chooseWorker(int shardIndex, Map<String, Long> loadBytes) {
+  private List<String> listCandidates(int shardIndex, Set<String> workerIds) {
     Shard shard = union.shards().get(shardIndex);
     Set<String> excludedIds = failedIds.getOrDefault(shardIndex, Set.of());
-    String previousId = chosenIds.get(shardIndex);
-    Stream<String> candidateIds =
+    List<String> readerIds =
         shard.file() == null
             ? shard.locations().stream()
                 .map(ShardLocation::workerId)
-                .filter(id -> loadBytes.containsKey(id) && !excludedIds.contains(id))
-            : loadBytes.keySet().stream().filter(sources.get(shardIndex)::isReadableBy);
-    return candidateIds
-        .min(
-            Comparator.<String, Boolean>comparing(excludedIds::contains)
-                .thenComparing(id -> !id.equals(previousId))
-                .thenComparing(id -> loadBytes.getOrDefault(id, 0L)))
-        .orElse(null);
+                .filter(workerIds::contains)
+                .toList()
+            : workerIds.stream().filter(sources.get(shardIndex)::isReadableBy).toList();
+    List<String> candidateIds = readerIds.stream().filter(id -> !excludedIds.contains(id)).toList();
+    if (candidateIds.isEmpty() && shard.file() != null) {
+      candidateIds = readerIds;
+    }
+    return !chosenIds.isEmpty() && candidateIds.contains(chosenIds.get(shardIndex))
+        ? List.of(chosenIds.get(shardIndex))
+        : candidateIds;
   }
 }

@@ -11,7 +11,6 @@ import dev.keymine.engine.encoding.copy.SplitInventory;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -132,20 +131,6 @@ public final class SplitPlacement {
       }
     }
     splitIdsByWorker = groupSplits(senderIds);
-  }
-
-  /** Returns the workers that have all rows of a split, reachable or not. */
-  public synchronized List<String> listReplicas(int splitId) {
-    if (splitId == SplitIds.RETAINED_ROWS) {
-      return usesRetainedRows() ? List.copyOf(splitIdsByWorker.keySet()) : List.of();
-    }
-    Shard shard = snapshot.shards().get(SplitIds.getShardIndex(splitId));
-    int[] positions = layout.listPositions(splitId);
-    List<String> workerIds = new ArrayList<>(listHolderIds(shard, positions[0]));
-    for (int position : positions) {
-      workerIds.retainAll(listHolderIds(shard, position));
-    }
-    return workerIds;
   }
 
   /**

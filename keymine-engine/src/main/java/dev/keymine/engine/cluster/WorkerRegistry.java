@@ -6,7 +6,6 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.WorkerCapacity;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,9 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,12 +41,6 @@ public final class WorkerRegistry {
 
   /** The result of the last {@link #refreshMembers}. Memory and thread counts are planned on it. */
   private volatile List<WorkerCapacity> members = List.of();
-
-  /** Is told which workers have become reachable, and which have ceased to be. */
-  public interface MembershipListener {
-    /** A worker whose capacity or draining flag has changed is in both lists. */
-    void handleChange(List<WorkerCapacity> addedWorkers, List<WorkerCapacity> removedWorkers);
-  }
 
   /**
    * Creates the registry of a membership that can change at any time.
@@ -177,27 +168,6 @@ public final class WorkerRegistry {
     return endNanos != null && endNanos - nanoClock.getAsLong() > 0;
   }
 
-  /**
-   * Tells {@code listener} of all reachable workers after {@code interval}, and then of the changes
-   * in each further one, until the returned task is closed.
-   */
-  public PeriodicTask addMembershipListener(Duration interval, MembershipListener listener) {
-    Set<WorkerCapacity> known = new LinkedHashSet<>();
-    return new PeriodicTask(
-        interval,
-        () -> {
-          pingUnresponsiveWorkers();
-          Set<WorkerCapacity> current = new LinkedHashSet<>(listReachableWorkers());
-          if (!current.equals(known)) {
-            listener.handleChange(
-                current.stream().filter(Predicate.not(known::contains)).toList(),
-                known.stream().filter(Predicate.not(current::contains)).toList());
-            known.clear();
-            known.addAll(current);
-          }
-        });
-  }
-
   /** Replaces the members with the workers that are reachable now, and returns them. */
   public List<WorkerCapacity> refreshMembers() {
     members = listReachableWorkers();
@@ -214,12 +184,6 @@ public final class WorkerRegistry {
     return localWorker != null && localWorker.memoryBytes() < budget.totalBytes()
         ? MemoryBudget.of(localWorker)
         : budget;
-  }
-
-  /** Returns the budget of each worker that is reachable now, by id. */
-  public Map<String, MemoryBudget> getMemoryBudgets() {
-    return listReachableWorkers().stream()
-        .collect(Collectors.toMap(WorkerCapacity::workerId, MemoryBudget::of));
   }
 
   /** Returns the largest thread count of any member. */

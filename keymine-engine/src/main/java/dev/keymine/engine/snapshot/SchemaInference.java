@@ -6,77 +6,39 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.SchemaUnion;
 import dev.keymine.storage.spi.InputOptions;
-import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the schema of a snapshot from the files of all workers. */
-record SchemaInference(
-    WorkerCalls calls, Map<String, List<String>> pathsByWorker, SnapshotDefinition definition) {
-  /** The first file with content decides the format and the dialect; all files give the columns. */
-  TableSchema inferSchema() {
-    TableSchema schema = null;
-    while (schema == null) {
-      schema = calls.tryCalls(this::inferOnLiveWorkers);
-    }
-    return schema;
-  }
-
-  private TableSchema inferOnLiveWorkers() {
-    List<String> paths = new ArrayList<>();
-    pathsByWorker.values().forEach(paths::addAll);
-    Deque<String> remainingIds = new ArrayDeque<>(pathsByWorker.keySet());
-    remainingIds.removeIf(workerId -> !calls.isLive(workerId));
-    SchemaUnion union = null;
-    while (union == null && !remainingIds.isEmpty()) {
-      union = inferOnWorker(remainingIds.removeFirst(), null).union();
-    }
-    if (union == null) {
-      calls.checkNoLoss();
-    }
-    SchemaUnion seed = union;
-    return mergeResults(
-        seed,
-        WorkerCalls.mapWorkers(remainingIds, workerId -> inferOnWorker(workerId, seed)),
-        paths,
-        definition,
-        merged ->
-            WorkerCalls.mapWorkers(
-                pathsByWorker.keySet().stream().filter(calls::isLive).toList(),
-                workerId -> inferOnWorker(workerId, merged)));
-  }
-
-  private InferSchema.Result inferOnWorker(String workerId, @Nullable SchemaUnion seed) {
-    List<ShardFile> files = new ArrayList<>();
-    for (String path : Objects.requireNonNull(pathsByWorker.get(workerId))) {
-      files.add(ShardFile.ofLocalPath(path));
-    }
-    return calls.call(workerId, new InferSchema(files, definition.inputOptions(), seed));
-  }
+final class SchemaInference {
+  private SchemaInference() {}
 
   /**
-   * Returns the schema of the table at {@code paths}.
+   * Returns the schema of the table at {@code paths}. The first file with content decides the
+   * format and the dialect; all files give the columns.
    *
-   * @param seed of the first files; null if no file has content
-   * @param results of the other files, each inferred with {@code seed}
-   * @param inferAllFiles infers every file again with the given seed, to check converted columns
+   * @param inputs the files, or the workers that have them
+   * @param inferInputs infers some of {@code inputs} with a seed, which is null for the first ones
+   * @param checkNoLoss is run before the table is refused for having no content
    */
-  static TableSchema mergeResults(
-      @Nullable SchemaUnion seed,
-      List<InferSchema.Result> results,
-      List<String> paths,
+  static <T> TableSchema inferSchema(
       SnapshotDefinition definition,
-      Function<SchemaUnion, List<InferSchema.Result>> inferAllFiles) {
+      List<String> paths,
+      List<T> inputs,
+      BiFunction<List<T>, @Nullable SchemaUnion, List<InferSchema.Result>> inferInputs,
+      Runnable checkNoLoss) {
     InputOptions options = definition.inputOptions();
+    SchemaUnion seed = null;
+    int nextIndex = 0;
+    while (seed == null && nextIndex < inputs.size()) {
+      seed = inferInputs.apply(List.of(inputs.get(nextIndex++)), null).getFirst().union();
+    }
     if (seed == null) {
+      checkNoLoss.run();
       throw new KeymineException(
           ErrorCode.INVALID_INPUT,
           "The table has no columns: %s and any other file have no content%s"
@@ -86,9 +48,11 @@ record SchemaInference(
                       ? " after --skip-lines " + options.skipLineCount()
                       : ""));
     }
-    SchemaUnion union = mergeUnions(seed, results, options);
+    SchemaUnion union =
+        mergeUnions(
+            seed, inferInputs.apply(inputs.subList(nextIndex, inputs.size()), seed), options);
     if (!union.convertedNames().isEmpty()) {
-      union = mergeUnions(union, inferAllFiles.apply(union), options);
+      union = mergeUnions(union, inferInputs.apply(inputs, union), options);
     }
     return PartitionDirectories.appendColumns(
         union.schema(), definition.patterns(), paths, options.table());

@@ -8,6 +8,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,9 +23,23 @@ final class ShardGrouping {
   private ShardGrouping() {}
 
   /** A file with the result of its scan. */
-  record ScannedFile(ShardLocation location, ScanShard.Result scan) {
+  record ScannedFile(String workerId, ShardFile file, ScanShard.Result scan) {
+    ShardLocation location() {
+      return new ShardLocation(workerId, file.getPath());
+    }
+
     String formatLocation() {
-      return location.workerId() + ":" + location.path();
+      return workerId + ":" + file.getPath();
+    }
+
+    Shard toSharedShard() {
+      return new Shard(
+          file.formatId(),
+          List.of(location()),
+          scan.sizeBytes(),
+          scan.checksum(),
+          scan.rowCount(),
+          file);
     }
   }
 

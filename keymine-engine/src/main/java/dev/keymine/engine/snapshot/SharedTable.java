@@ -3,18 +3,13 @@ package dev.keymine.engine.snapshot;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.encoding.run.ShardAdoption;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.lattice.ColumnShape;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.PartitionDirectories;
-import dev.keymine.storage.SchemaUnion;
-import dev.keymine.storage.expression.ColumnTypes;
 import dev.keymine.storage.spi.CatalogTable;
 import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.InputErrors;
-import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.Snapshot;
@@ -43,13 +38,13 @@ public final class SharedTable {
   /** A little under the 128 MiB of a usual row group, so that each becomes a shard. */
   private static final long MIN_RANGE_BYTES = 112 << 20;
 
-  private final SharedWorkers workers;
+  private final WorkerCalls workers;
   private final SnapshotDefinition definition;
   private final TableSource.Plan plan;
   private final List<String> holderIds;
 
   private SharedTable(
-      SharedWorkers workers,
+      WorkerCalls workers,
       SnapshotDefinition definition,
       TableSource.Plan plan,
       List<String> holderIds) {
@@ -79,7 +74,7 @@ public final class SharedTable {
       int declaredWorkerCount,
       SnapshotDefinition definition) {
     List<String> patterns = definition.patterns();
-    SharedWorkers liveWorkers = new SharedWorkers(transport, liveWorkerIds);
+    WorkerCalls liveWorkers = new WorkerCalls(transport, liveWorkerIds, /* toleratesLoss= */ true);
     boolean inCatalog = !patterns.isEmpty() && CatalogTable.isCatalogPath(patterns.getFirst());
     if (inCatalog) {
       patterns = List.of(resolveTable(liveWorkers, patterns.getFirst()));
@@ -114,23 +109,23 @@ public final class SharedTable {
     if (!inCatalog) {
       holders.checkNoOtherFiles();
     }
-    TableSource.Plan plan =
-        planTable(new SharedWorkers(transport, holders.listIds()), definition, patterns);
+    WorkerCalls workers = new WorkerCalls(transport, holders.listIds(), /* toleratesLoss= */ true);
+    TableSource.Plan plan = planTable(workers, definition, patterns);
     holders.checkSameTable(
         Objects.requireNonNull(plan.metadataPath()),
         /* isCurrent= */ definition.inputOptions().table().version() == null);
-    SharedWorkers workers = new SharedWorkers(transport, holders.listIds());
-    return new SharedTable(workers, definition, plan, workers.listLiveIds());
+    workers = new WorkerCalls(transport, holders.listIds(), /* toleratesLoss= */ true);
+    return new SharedTable(workers, definition, plan, workers.requireLiveIds());
   }
 
   private static TableSource.Plan planTable(
-      SharedWorkers workers, SnapshotDefinition definition, List<String> patterns) {
+      WorkerCalls workers, SnapshotDefinition definition, List<String> patterns) {
     return workers.callAny(
         definition.name().hashCode(), new PlanTable(patterns, definition.inputOptions().table()));
   }
 
-  private static String resolveTable(SharedWorkers workers, String path) {
-    for (String workerId : workers.listLiveIds()) {
+  private static String resolveTable(WorkerCalls workers, String path) {
+    for (String workerId : workers.requireLiveIds()) {
       ResolveTable.Result result = workers.tryCall(workerId, new ResolveTable(path));
       if (result != null && result.metadataPath() != null) {
         return result.metadataPath();
@@ -164,43 +159,29 @@ public final class SharedTable {
     TableOptions options = definition.inputOptions().table();
     checkOptions(options);
     SnapshotFiles.checkShardCount(definition, plan.files().size());
-    TableSchema schema =
-        projection.apply(
-            ColumnTypes.declareTypes(
-                plan.schema() != null ? plan.schema() : inferSchema(), options.columnTypes()));
-
-    List<Shard> shards = scanFiles(new SharedScan(workers, tag, schema), schema);
-    verifyRanges(shards, schema);
-    checkRowCounts(shards);
-    List<Shard> distinctShards =
-        plan.kind() == TableSource.Kind.FILES
-            ? ShardGrouping.removeCopies(shards, definition.equalFiles())
-            : shards;
-    Snapshot snapshot =
-        new Snapshot(
-            SnapshotBuilder.createSnapshotId(),
-            definition.name(),
-            schema,
-            distinctShards,
+    return new SnapshotBuilder(workers, tag, definition)
+        .buildSnapshot(
             new SnapshotSource(
                 plan.kind(), plan.version(), plan.metadataPath(), options.where(), holderIds),
-            DescribeColumns.ofLargestShard(tag, distinctShards, schema)
-                .map(this::describeColumns)
-                .orElse(List.of()));
-    ShardAdoption.adoptShards(workers.getTransport(), workers.listLiveIds(), snapshot);
-    return snapshot;
+            plan.schema() != null ? plan.schema() : inferSchema(),
+            projection,
+            this::scanShards);
   }
 
-  /** Prefers the worker that has just scanned the shard. */
-  private List<ColumnShape> describeColumns(DescribeColumns request) {
-    String scannerId = request.shard().locations().getFirst().workerId();
-    return workers.callAny(workers.listLiveIds().indexOf(scannerId), request).shapes();
+  /** Returns the verified shards of the table, without copies. */
+  private List<Shard> scanShards(SnapshotBuilder builder, TableSchema schema) {
+    List<Shard> shards = scanRanges(builder, schema);
+    verifyRanges(shards, schema);
+    checkRowCounts(shards);
+    return plan.kind() == TableSource.Kind.FILES
+        ? ShardGrouping.removeCopies(shards, definition.equalFiles())
+        : shards;
   }
 
-  private List<Shard> scanFiles(SharedScan scan, TableSchema schema) {
+  private List<Shard> scanRanges(SnapshotBuilder builder, TableSchema schema) {
     List<ShardFile> parts = divideFiles(schema);
     try {
-      return scan.scanFiles(parts);
+      return builder.scanSharedFiles(parts, schema);
     } catch (KeymineException e) {
       // A range of a CSV file can end inside a quoted field, and the next one then has a row
       // without an end. Whole files also give true line numbers.
@@ -209,7 +190,7 @@ public final class SharedTable {
           || parts.size() == plan.files().size()) {
         throw e;
       }
-      return scan.scanFiles(plan.files());
+      return builder.scanSharedFiles(plan.files(), schema);
     }
   }
 
@@ -262,26 +243,13 @@ public final class SharedTable {
   }
 
   private TableSchema inferSchema() {
-    InputOptions options = definition.inputOptions();
-    List<ShardFile> files = plan.files();
-    SchemaUnion first = null;
-    int nextIndex = 0;
-    while (first == null && nextIndex < files.size()) {
-      first =
-          workers
-              .callAny(0, new InferSchema(List.of(files.get(nextIndex++)), options, null))
-              .union();
-    }
-    SchemaUnion seed = first;
-    List<InferSchema.Result> others =
-        workers.mapFiles(
-            files.subList(nextIndex, files.size()), run -> new InferSchema(run, options, seed));
-    return SchemaInference.mergeResults(
-        first,
-        others,
-        files.stream().map(ShardFile::getPath).toList(),
+    return SchemaInference.inferSchema(
         definition,
-        merged -> workers.mapFiles(files, run -> new InferSchema(run, options, merged)));
+        plan.files().stream().map(ShardFile::getPath).toList(),
+        plan.files(),
+        (files, seed) ->
+            workers.mapFiles(files, run -> new InferSchema(run, definition.inputOptions(), seed)),
+        () -> {});
   }
 
   private List<ShardFile> divideFiles(TableSchema schema) {

@@ -8,12 +8,10 @@ import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +25,7 @@ final class SnapshotFiles {
       WorkerCalls calls, SnapshotDefinition definition) {
     ListFiles request =
         new ListFiles(definition.patterns(), definition.inputOptions().table(), null);
-    Map<String, ListFiles.Result> listings = new LinkedHashMap<>();
-    List<String> workerIds = calls.listLiveIds();
-    Iterator<Optional<ListFiles.Result>> results =
-        WorkerCalls.mapWorkers(
-                workerIds, workerId -> Optional.ofNullable(calls.tryCall(workerId, request)))
-            .iterator();
-    for (String workerId : workerIds) {
-      results.next().ifPresent(listing -> listings.put(workerId, listing));
-    }
-    return listings;
+    return calls.callWorkers(calls.listLiveIds(), request);
   }
 
   /** Returns the listed files that the definition's filter on partitions selects. */
@@ -72,10 +61,7 @@ final class SnapshotFiles {
       calls.checkNoLoss();
       throw createEmptyError(definition);
     }
-    long fileCount = 0;
-    for (List<String> paths : pathsByWorker.values()) {
-      fileCount += paths.size();
-    }
+    long fileCount = pathsByWorker.values().stream().mapToLong(List::size).sum();
     InputErrors.checkFileCount(fileCount);
     FileSetRules.checkFiles(
         definition, listings.values().stream().map(ListFiles.Result::files).toList());

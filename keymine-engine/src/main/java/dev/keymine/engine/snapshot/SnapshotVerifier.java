@@ -2,7 +2,6 @@ package dev.keymine.engine.snapshot;
 
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
-import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.PartitionDirectories;
@@ -13,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /** Checks that a definition still selects the files of a stored snapshot, with the same bytes. */
@@ -76,25 +74,22 @@ public final class SnapshotVerifier {
       throw createConflict(snapshot, missingLocations.iterator().next(), "was removed");
     }
     var _ =
-        WorkerCalls.mapWorkers(
-            pathsByWorker.keySet(),
-            workerId ->
-                Futures.mapConcurrently(
-                    Objects.requireNonNull(pathsByWorker.get(workerId)),
-                    MAX_CONCURRENT_READS_PER_WORKER,
-                    path -> {
-                      ShardLocation location = new ShardLocation(workerId, path);
-                      String checksum = calls.call(workerId, new ComputeChecksum(path)).checksum();
-                      String stored = checksums.get(location);
-                      if (stored == null && !isReplica(snapshot, path, checksum)) {
-                        throw createConflict(snapshot, location, "was added");
-                      }
-                      // A shard's checksum may have a suffix that depends only on its path.
-                      if (stored != null && !stored.startsWith(checksum)) {
-                        throw createConflict(snapshot, location, "has changed");
-                      }
-                      return checksum;
-                    }));
+        WorkerCalls.mapWorkerFiles(
+            pathsByWorker,
+            MAX_CONCURRENT_READS_PER_WORKER,
+            (workerId, path) -> {
+              ShardLocation location = new ShardLocation(workerId, path);
+              String checksum = calls.call(workerId, new ComputeChecksum(path)).checksum();
+              String stored = checksums.get(location);
+              if (stored == null && !isReplica(snapshot, path, checksum)) {
+                throw createConflict(snapshot, location, "was added");
+              }
+              // A shard's checksum may have a suffix that depends only on its path.
+              if (stored != null && !stored.startsWith(checksum)) {
+                throw createConflict(snapshot, location, "has changed");
+              }
+              return checksum;
+            });
   }
 
   /** A snapshot lacks the copies of a worker that was down when it was created. */

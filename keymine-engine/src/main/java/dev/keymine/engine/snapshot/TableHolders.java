@@ -2,15 +2,11 @@ package dev.keymine.engine.snapshot;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.rpc.Request;
 import dev.keymine.storage.spi.InputErrors;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -27,7 +23,8 @@ final class TableHolders {
   TableHolders(WorkerCalls calls, String path) {
     this.calls = calls;
     patterns = List.of(path);
-    callWorkers(calls.listLiveIds(), new FindTable(patterns))
+    calls
+        .callWorkers(calls.listLiveIds(), new FindTable(patterns))
         .forEach((workerId, result) -> (result.found() ? holderIds : otherIds).add(workerId));
   }
 
@@ -78,7 +75,7 @@ final class TableHolders {
     Set<String> paths = new LinkedHashSet<>(List.of(metadataPath));
     if (isCurrent) {
       for (FindVersion.Result version :
-          callWorkers(listIds(), new FindVersion(patterns)).values()) {
+          calls.callWorkers(listIds(), new FindVersion(patterns)).values()) {
         if (version.metadataPath() != null) {
           paths.add(version.metadataPath());
         }
@@ -90,7 +87,7 @@ final class TableHolders {
   private void checkEqualCopies(String path) {
     Collection<ComputeChecksum.Result> checksums;
     try {
-      checksums = callWorkers(listIds(), new ComputeChecksum(path)).values();
+      checksums = calls.callWorkers(listIds(), new ComputeChecksum(path)).values();
     } catch (KeymineException e) {
       throw e.getCode() == ErrorCode.INVALID_INPUT
           ? createDifferenceError(String.valueOf(e.getMessage()))
@@ -106,18 +103,5 @@ final class TableHolders {
         ErrorCode.INVALID_INPUT,
         "The workers have different tables at %s: %s. They must share one directory, or have equal copies"
             .formatted(patterns.getFirst(), difference));
-  }
-
-  /** Returns the replies by worker, without those whose loss {@code calls} tolerates. */
-  private <R> Map<String, R> callWorkers(List<String> workerIds, Request<R> request) {
-    List<Optional<R>> replies =
-        WorkerCalls.mapWorkers(
-            workerIds, workerId -> Optional.ofNullable(calls.tryCall(workerId, request)));
-    Map<String, R> repliesByWorker = new LinkedHashMap<>();
-    for (int i = 0; i < replies.size(); i++) {
-      String workerId = workerIds.get(i);
-      replies.get(i).ifPresent(reply -> repliesByWorker.put(workerId, reply));
-    }
-    return repliesByWorker;
   }
 }

@@ -9,16 +9,27 @@ import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Sends requests to workers, and names the worker in a failure if there are several. */
+/**
+ * Sends the requests of a snapshot to workers, and names the worker in a failure if there are
+ * several.
+ */
 final class WorkerCalls {
   private static final int MAX_CONCURRENT_WORKER_COUNT = 1024;
 
-  private final Transport transport;
+  final Transport transport;
   private final WorkerRegistry workers;
   private final int workerCount;
   private final boolean toleratesLoss;
@@ -98,8 +109,65 @@ final class WorkerCalls {
     }
   }
 
+  /**
+   * Sends {@code request} to all {@code workerIds}, and returns the replies of {@link #tryCall}, in
+   * order.
+   */
+  <R> Map<String, R> callWorkers(List<String> workerIds, Request<R> request) {
+    Iterator<Optional<R>> results =
+        mapWorkers(workerIds, id -> Optional.ofNullable(tryCall(id, request))).iterator();
+    Map<String, R> replies = new LinkedHashMap<>();
+    workerIds.forEach(id -> results.next().ifPresent(reply -> replies.put(id, reply)));
+    return replies;
+  }
+
+  /** As {@link #listLiveIds}, but throws {@code UNAVAILABLE} if there are none. */
+  List<String> requireLiveIds() {
+    List<String> workerIds = listLiveIds();
+    if (workerIds.isEmpty()) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE, "No worker that can read the table answers");
+    }
+    return workerIds;
+  }
+
+  /** Sends {@code request} to the live worker with the index {@code spread}, modulo their count. */
+  <R> R callAny(int spread, Request<R> request) {
+    R reply = null;
+    while (reply == null) {
+      List<String> workerIds = requireLiveIds();
+      reply = tryCall(workerIds.get(Math.floorMod(spread, workerIds.size())), request);
+    }
+    return reply;
+  }
+
+  /** Gives each worker a run of shared {@code files}, and returns the replies in their order. */
+  <F, R> List<R> mapFiles(List<F> files, Function<List<F>, Request<R>> createRequest) {
+    int runCount = Math.min(files.size(), requireLiveIds().size());
+    IntFunction<List<F>> getRun =
+        i -> files.subList(i * files.size() / runCount, (i + 1) * files.size() / runCount);
+    return Futures.mapConcurrently(
+        IntStream.range(0, runCount).boxed().toList(),
+        runCount,
+        i -> callAny(i, createRequest.apply(getRun.apply(i))));
+  }
+
   /** Applies {@code function} to the given workers concurrently. */
-  static <R> List<R> mapWorkers(Collection<String> workerIds, Function<String, R> function) {
-    return Futures.mapConcurrently(List.copyOf(workerIds), MAX_CONCURRENT_WORKER_COUNT, function);
+  static <W, R> List<R> mapWorkers(Collection<W> workers, Function<W, R> function) {
+    return Futures.mapConcurrently(List.copyOf(workers), MAX_CONCURRENT_WORKER_COUNT, function);
+  }
+
+  /**
+   * Applies {@code function} to the files of all workers, {@code concurrency} at a time on each.
+   */
+  static <F, R> Stream<R> mapWorkerFiles(
+      Map<String, List<F>> filesByWorker, int concurrency, BiFunction<String, F, R> function) {
+    return mapWorkers(
+            filesByWorker.entrySet(),
+            worker ->
+                Futures.mapConcurrently(
+                    worker.getValue(), concurrency, file -> function.apply(worker.getKey(), file)))
+        .stream()
+        .flatMap(List::stream);
   }
 }

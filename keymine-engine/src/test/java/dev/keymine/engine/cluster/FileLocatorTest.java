@@ -19,8 +19,8 @@ class FileLocatorTest {
   void spreadsShardsOfAllSnapshots() {
     files.locateSplits(WORKERS);
 
-    assertThat(files.placement.getSplitsByWorker().get("w0")).containsExactly(0);
-    assertThat(files.placement.getSplitsByWorker().get("w1")).containsExactly(1);
+    assertThat(files.placement.getSplitsByWorker().get("w0")).containsExactly(1);
+    assertThat(files.placement.getSplitsByWorker().get("w1")).containsExactly(0);
   }
 
   @Test
@@ -41,6 +41,6 @@ class FileLocatorTest {
 
     files.locateSplits(WORKERS);
 
-    assertThat(files.getReaderId(0)).isEqualTo("w0");
+    assertThat(files.getReaderId(0)).isEqualTo("w1");
   }
 }

@@ -3,7 +3,6 @@ package dev.keymine.engine.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keymine.engine.encoding.SplitIds;
 import dev.keymine.engine.encoding.copy.SplitInventory;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import java.util.Arrays;
@@ -19,7 +18,6 @@ class SplitPlacementTest {
   @Test
   void movesShardToReachableReplica() {
     placement.assignShards(List.of("w0", "w2"));
-    assertThat(placement.listReplicas(0)).containsExactly("w0", "w1");
 
     placement.moveSplits(placement.findReplicas("w0", new int[] {0}, List.of("w0", "w1", "w2")));
 
@@ -43,10 +41,10 @@ class SplitPlacementTest {
             placement.getSplitsByWorker().values().stream().mapToLong(placement::countRows).sum())
         .isEqualTo(3200);
     assertThat(placement.getSplitsByWorker()).containsOnlyKeys("w0", "w3");
-    assertThat(placement.listReplicas(1)).containsExactly("w3");
-    assertThat(placement.listReplicas(placement.layout.getSegmentId(0)))
-        .containsExactly("w0", "w3");
-    assertThat(placement.listReplicas(0)).containsExactly("w0");
+    assertThat(
+            placement.findReplicas(
+                "w0", new int[] {placement.layout.getSegmentId(0)}, List.of("w0", "w3")))
+        .containsOnlyKeys("w3");
   }
 
   @Test
@@ -65,7 +63,7 @@ class SplitPlacementTest {
   void sendsRetainedRowsFromOneWorker() {
     placement.assignRetainedRows("w5");
 
-    assertThat(placement.listReplicas(SplitIds.RETAINED_ROWS)).containsExactly("w5");
+    assertThat(placement.getSplitsByWorker()).containsOnlyKeys("w5");
     assertThat(placement.getMaxRowCount()).isEqualTo(3200);
   }
 

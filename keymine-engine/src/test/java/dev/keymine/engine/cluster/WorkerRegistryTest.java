@@ -9,10 +9,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.WorkerCapacity;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -82,21 +79,6 @@ class WorkerRegistryTest {
   }
 
   @Test
-  void hasBudgetOfJoinedWorkerAtOnce() {
-    membership.add(W2);
-
-    assertThat(workers.getMemoryBudgets())
-        .isEqualTo(
-            Map.of(
-                "w0",
-                new MemoryBudget(400),
-                "w1",
-                new MemoryBudget(100),
-                "w2",
-                new MemoryBudget(900)));
-  }
-
-  @Test
   void updatesSmallestBudgetOnRefresh() {
     assertThat(workers.getMinMemoryBudget()).isEqualTo(MemoryBudget.of(W0));
 
@@ -134,21 +116,5 @@ class WorkerRegistryTest {
                   throw full;
                 }))
         .isSameAs(full);
-  }
-
-  @Test
-  void notifiesListenerOfMembershipChanges() throws InterruptedException {
-    BlockingQueue<List<List<WorkerCapacity>>> changes = new LinkedBlockingQueue<>();
-    try (var _ =
-        workers.addMembershipListener(
-            Duration.ofMillis(1), (added, removed) -> changes.add(List.of(added, removed)))) {
-      assertThat(changes.take()).containsExactly(List.of(W0, W1), List.of());
-      membership.add(W2);
-      assertThat(changes.take()).containsExactly(List.of(W2), List.of());
-      workers.reportFailure("w1", TIMEOUT);
-      assertThat(changes.take()).containsExactly(List.of(), List.of(W1));
-      answersPings.set(true);
-      assertThat(changes.take()).containsExactly(List.of(W1), List.of());
-    }
   }
 }

@@ -42,6 +42,11 @@ public final class KernelSelector {
 
   /** Creates a selector that always chooses {@code fixedKernel}. */
   public KernelSelector(SearchKernel fixedKernel) {
+    setKernel(fixedKernel);
+  }
+
+  /** Chooses {@code fixedKernel} from now on. It must precede the first search. */
+  public void setKernel(SearchKernel fixedKernel) {
     started.set(true);
     kernel = fixedKernel;
   }

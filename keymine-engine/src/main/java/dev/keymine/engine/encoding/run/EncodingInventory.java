@@ -4,6 +4,7 @@ import dev.keymine.api.JobProgress;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.ShardsUnreachableException;
+import dev.keymine.engine.cluster.SplitAssigner;
 import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
@@ -259,18 +260,24 @@ final class EncodingInventory {
     List<List<ShardLocation>> candidates = listCandidates();
     Collection<Holdings> versions = selectVersions(candidates, isExtensible);
     List<BitSet> copiesByColumn = versions.stream().map(Holdings::copies).toList();
+    SplitAssigner assigner = new SplitAssigner();
     for (int i = 0; i < candidates.size(); i++) {
       int shardIndex = i;
       ToIntFunction<ShardLocation> countColumns =
           location -> countColumns(copiesByColumn, shardIndex, location);
       int maxCount = candidates.get(i).stream().mapToInt(countColumns).max().orElseThrow();
       candidates.get(i).removeIf(location -> countColumns.applyAsInt(location) < maxCount);
+      assigner.addSplit(
+          snapshot.shards().get(i).rowCount() + 1,
+          candidates.get(i).stream().map(ShardLocation::workerId).toList());
     }
-    List<ShardLocation> locations =
-        ShardAssignment.orderByLoad(snapshot, candidates).stream().map(List::getFirst).toList();
+    List<ShardLocation> locations = new ArrayList<>();
     Map<Integer, Integer> shardIndexesByCopy = new HashMap<>();
-    for (int i = 0; i < locations.size(); i++) {
-      shardIndexesByCopy.put(getCopyIndex(i, locations.get(i).workerId()), i);
+    for (String workerId : assigner.assignSplits(List.of())) {
+      int shardIndex = locations.size();
+      candidates.get(shardIndex).removeIf(location -> !location.workerId().equals(workerId));
+      locations.add(candidates.get(shardIndex).getFirst());
+      shardIndexesByCopy.put(getCopyIndex(shardIndex, workerId), shardIndex);
     }
     Map<Integer, CachedSelection.Column> columns = new HashMap<>();
     for (Holdings holdings : versions) {

@@ -1,7 +1,7 @@
 package dev.keymine.engine.encoding.run;
 
 import dev.keymine.engine.cluster.ShardsUnreachableException;
-import dev.keymine.engine.cluster.WorkerLoads;
+import dev.keymine.engine.cluster.SplitAssigner;
 import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ListColumns;
@@ -83,8 +83,7 @@ final class SharedPlacement {
     replies.forEach((workerId, indexes) ->
         indexes.forEach(
             index -> holdersByShard.computeIfAbsent(index, _ -> new TreeSet<>()).add(workerId)));
-    WorkerLoads loads = new WorkerLoads();
-    Map<Integer, Long> unplacedSizes = new HashMap<>();
+    SplitAssigner assigner = new SplitAssigner();
     for (int index = 0; index < snapshot.shards().size(); index++) {
       Shard shard = snapshot.shards().get(index);
       Set<String> holderIds = holdersByShard.computeIfAbsent(index, _ -> new TreeSet<>());
@@ -94,29 +93,25 @@ final class SharedPlacement {
           && !failedShardIds.contains(shard.id())) {
         holderIds.add(scannerId);
       }
-      if (holderIds.isEmpty() || failedShardIds.contains(shard.id())) {
-        unplacedSizes.put(index, shard.sizeBytes());
-        if (!replies.containsKey(scannerId) && snapshot.source().isReadableBy(scannerId)) {
-          // As an unavailable copy, it tells the run that another worker has taken over the shard.
-          holderIds.add(scannerId);
-        }
-      } else {
-        loads.addShard(holderIds.iterator().next(), shard.sizeBytes());
+      boolean isPlaced = !holderIds.isEmpty() && !failedShardIds.contains(shard.id());
+      assigner.addFile(
+          shard.sizeBytes(), isPlaced ? List.of(holderIds.iterator().next()) : List.of());
+      if (!isPlaced
+          && !replies.containsKey(scannerId)
+          && snapshot.source().isReadableBy(scannerId)) {
+        // As an unavailable copy, it tells the run that another worker has taken over the shard.
+        holderIds.add(scannerId);
       }
     }
     List<String> candidateIds = listCandidates(replies::containsKey);
-    if (!candidateIds.isEmpty()) {
-      loads
-          .assignShards(unplacedSizes, candidateIds)
-          .forEach((workerId, indexes) ->
-              indexes.forEach(
-                  index -> Objects.requireNonNull(holdersByShard.get(index)).add(workerId)));
-    }
+    List<String> readerIds = candidateIds.isEmpty() ? null : assigner.assignSplits(candidateIds);
     List<Shard> shards = new ArrayList<>();
     for (Shard shard : snapshot.shards()) {
-      shards.add(
-          shard.withWorkers(
-              List.copyOf(Objects.requireNonNull(holdersByShard.get(shards.size())))));
+      Set<String> holderIds = Objects.requireNonNull(holdersByShard.get(shards.size()));
+      if (readerIds != null) {
+        holderIds.add(readerIds.get(shards.size()));
+      }
+      shards.add(shard.withWorkers(List.copyOf(holderIds)));
     }
     return snapshot.withShards(shards);
   }
