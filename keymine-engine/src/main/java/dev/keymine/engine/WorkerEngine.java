@@ -1,6 +1,7 @@
 package dev.keymine.engine;
 
 import dev.keymine.common.ComputePool;
+import dev.keymine.engine.cluster.PeriodicTask;
 import dev.keymine.engine.cover.CompactSets;
 import dev.keymine.engine.encoding.protocol.DropSnapshot;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
@@ -40,7 +41,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 
 /** All operators of one worker, independent of the transport. */
 public final class WorkerEngine implements AutoCloseable {
@@ -57,7 +57,7 @@ public final class WorkerEngine implements AutoCloseable {
   private final EncodingOperators encodings;
   private final CheckpointStore checkpoints;
   private final BaselineStore baselines;
-  private final Thread expiryThread;
+  private final PeriodicTask expiry;
 
   public WorkerEngine(EngineConfig config, Transport transport, DataRoot dataRoot) {
     this(config, transport, dataRoot, () -> {});
@@ -80,7 +80,7 @@ public final class WorkerEngine implements AutoCloseable {
     encodings = new EncodingOperators(context);
     checkpoints = new CheckpointStore(context);
     baselines = new BaselineStore(config);
-    expiryThread = Thread.startVirtualThread(this::expireState);
+    expiry = new PeriodicTask(EXPIRY_INTERVAL, () -> context.jobs().expireJobs(JOB_LEASE));
   }
 
   public void registerHandlers(RequestRouter router) {
@@ -138,7 +138,7 @@ public final class WorkerEngine implements AutoCloseable {
 
   @Override
   public void close() {
-    expiryThread.interrupt();
+    expiry.close();
     encodings.close();
     context.computePool().close();
   }
@@ -166,12 +166,5 @@ public final class WorkerEngine implements AutoCloseable {
       checkpoints.remove(request.tag().jobId());
     }
     return Acknowledgement.INSTANCE;
-  }
-
-  private void expireState() {
-    while (!Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(EXPIRY_INTERVAL.toNanos());
-      context.jobs().expireJobs(JOB_LEASE);
-    }
   }
 }

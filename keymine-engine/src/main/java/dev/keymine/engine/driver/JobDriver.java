@@ -30,10 +30,9 @@ public final class JobDriver {
     ClusterSession session = new ClusterSession(context, job, kind.waitsForShards());
     boolean hasResult = false;
     try {
-      LegacyDeltaSchemas.checkSnapshot(session, specification.snapshot());
-      specification
-          .referencedSnapshots()
-          .forEach(snapshot -> LegacyDeltaSchemas.checkSnapshot(session, snapshot));
+      LegacyDeltaSchemas legacySchemas = new LegacyDeltaSchemas(session.workers, session.client);
+      legacySchemas.checkSnapshot(specification.snapshot());
+      specification.referencedSnapshots().forEach(legacySchemas::checkSnapshot);
       R result = kind.computeResult(session, specification);
       hasResult = true;
       return result;

@@ -200,18 +200,13 @@ public final class JobStatisticsCollector {
         noReuseReason);
   }
 
-  synchronized void publishProgress() {
-    reportProgress();
-  }
-
   @GuardedBy("this")
   private void finishSteps() {
     steps.replaceAll(
         step -> new JobProgress.Step(step.description(), step.reason(), /* finished= */ true));
   }
 
-  @GuardedBy("this")
-  private void reportProgress() {
+  synchronized void reportProgress() {
     if (!phase.isEmpty()) {
       listener.reportProgress(
           new JobProgress(

@@ -2,6 +2,8 @@ package dev.keymine.engine.driver;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.WorkerClient;
+import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.snapshot.PlanTable;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.Snapshot;
@@ -15,24 +17,22 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The Delta snapshots that were stored without regard to their table's features. */
-final class LegacyDeltaSchemas {
+record LegacyDeltaSchemas(WorkerRegistry workers, WorkerClient client) {
   private static final String LOG_DIRECTORY = "_delta_log";
-
-  private LegacyDeltaSchemas() {}
 
   /**
    * Throws {@code INVALID_INPUT} if the log gives a column a collation, or column mapping without
    * that feature, or if no worker can read the log. If it no longer has the snapshot's version, the
    * readers still check the collations in the data files' footers.
    */
-  static void checkSnapshot(ClusterSession session, Snapshot snapshot) {
+  void checkSnapshot(Snapshot snapshot) {
     if (snapshot.source().kind() != TableSource.Kind.DELTA
         || !snapshot.hasSharedFiles()
         || snapshot.schema().columns().stream()
             .allMatch(column -> column.field() == null || column.field().honorsFeatures())) {
       return;
     }
-    for (TableColumn column : readColumns(session, snapshot)) {
+    for (TableColumn column : readColumns(snapshot)) {
       if (column.hasCollation()) {
         throw createError(
             snapshot,
@@ -52,11 +52,11 @@ final class LegacyDeltaSchemas {
             .formatted(snapshot.name(), cause));
   }
 
-  private static List<TableColumn> readColumns(ClusterSession session, Snapshot snapshot) {
-    for (String workerId : session.workers.listReachableIds()) {
+  private List<TableColumn> readColumns(Snapshot snapshot) {
+    for (String workerId : workers.listReachableIds()) {
       if (snapshot.source().isReadableBy(workerId)) {
         try {
-          return readSchema(session, workerId, snapshot, snapshot.source().where()).columns();
+          return readSchema(workerId, snapshot, snapshot.source().where()).columns();
         } catch (KeymineException e) {
           if (e.getCode() == ErrorCode.INVALID_INPUT || e.getCode() == ErrorCode.LIMIT_EXCEEDED) {
             return List.of();
@@ -70,8 +70,7 @@ final class LegacyDeltaSchemas {
     throw createError(snapshot, "did not record collations, and no worker can read its table now");
   }
 
-  private static TableSchema readSchema(
-      ClusterSession session, String workerId, Snapshot snapshot, @Nullable String where) {
+  private TableSchema readSchema(String workerId, Snapshot snapshot, @Nullable String where) {
     SnapshotSource source = snapshot.source();
     String commitPath = Objects.requireNonNull(source.metadataPath());
     String logPath =
@@ -83,11 +82,11 @@ final class LegacyDeltaSchemas {
         new TableOptions(null, false, source.version(), where, s3Endpoint, "UTC");
     try {
       return Objects.requireNonNull(
-          session.client.call(workerId, new PlanTable(List.of(logPath), options)).schema());
+          client.call(workerId, new PlanTable(List.of(logPath), options)).schema());
     } catch (KeymineException e) {
       if (e.getCode() == ErrorCode.INVALID_ARGUMENT && where != null) {
         // This release may refuse the condition, such as one on a column with a collation.
-        return readSchema(session, workerId, snapshot, null);
+        return readSchema(workerId, snapshot, null);
       }
       throw e;
     }

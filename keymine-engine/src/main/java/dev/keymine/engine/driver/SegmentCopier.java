@@ -117,7 +117,7 @@ final class SegmentCopier {
       job.statistics.addCount("redundant_rows", rowCount - redundantRowCount);
       redundantRowCount = rowCount;
     }
-    job.statistics.publishProgress();
+    job.statistics.reportProgress();
   }
 
   private void reportSlowWorkers(SplitInventory inventory) {

@@ -74,10 +74,6 @@ public final class SegmentLayout {
         shardIndex, position - firstPositions[shardIndex], countSegments(shardIndex));
   }
 
-  public long getFirstRow(int splitId) {
-    return SplitIds.getFirstRow(splitId, shards.get(SplitIds.getShardIndex(splitId)).rowCount());
-  }
-
   public long countRows(int splitId) {
     return SplitIds.countRows(splitId, shards.get(SplitIds.getShardIndex(splitId)).rowCount());
   }

@@ -13,8 +13,6 @@ import dev.keymine.report.model.EncodedBlock;
 import dev.keymine.report.model.EncodedItems;
 import dev.keymine.report.model.EncodedItems.Entry;
 import dev.keymine.storage.file.SharedDisk;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -81,12 +79,8 @@ final class BlockSpool {
   }
 
   synchronized void deleteFile() {
-    try {
-      if (file != null) {
-        file.close();
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    if (file != null) {
+      file.close();
     }
   }
 
@@ -111,31 +105,12 @@ final class BlockSpool {
 
   @GuardedBy("this")
   private Entry writeBlock(EncodedBlock block) {
-    try {
-      if (file == null) {
-        file = new ScratchFile(disk);
-      }
-      ScratchFile target = file;
-      long offset = target.appendBytes(block.bytes());
-      int length = block.bytes().length;
-      return new Entry(block, () -> readBytes(target, offset, length));
-    } catch (IOException e) {
-      throw new KeymineException(
-          ErrorCode.DISK_FULL,
-          "Cannot write the result to %s: %s".formatted(config.cacheDirectory(), e.getMessage()),
-          e);
+    if (file == null) {
+      file = new ScratchFile(disk);
     }
-  }
-
-  private static byte[] readBytes(ScratchFile file, long offset, int length) {
-    try {
-      return file.readBytes(offset, length);
-    } catch (IOException e) {
-      throw new KeymineException(
-          ErrorCode.STATE_LOST,
-          "Cannot read the result's scratch file at offset=%d: %s"
-              .formatted(offset, e.getMessage()),
-          e);
-    }
+    ScratchFile target = file;
+    long offset = target.appendBytes(block.bytes());
+    int length = block.bytes().length;
+    return new Entry(block, () -> target.readBytes(offset, length));
   }
 }

@@ -90,15 +90,8 @@ public final class ResultBuilder {
    *
    * @param cover must not change during the call
    * @param columnClasses as in {@code ProfileResult}
+   * @param maxRegionItemCount limits the merged items of a region, as memory and time also do
    * @throws KeymineException {@code DISK_FULL} or {@code MEMORY_EXHAUSTED} if the items do not fit
-   */
-  public static EncodedItems buildItems(
-      ClusterSession session, NegativeCover cover, List<int[]> columnClasses, int maxLevel) {
-    return buildItems(session, cover, columnClasses, maxLevel, Long.MAX_VALUE);
-  }
-
-  /**
-   * Limits a region to {@code maxRegionItemCount} merged items, and not only by memory and time.
    */
   public static EncodedItems buildItems(
       ClusterSession session,

@@ -7,6 +7,7 @@ import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,31 +34,33 @@ public final class ScratchFile extends OutputStream {
   @GuardedBy("this")
   private long sizeBytes;
 
+  @GuardedBy("this")
+  private boolean closed;
+
   /** The last {@code sizeBytes % PAYLOAD_BYTES} bytes, which are not in the file. */
   @GuardedBy("this")
   private final ByteBuffer tail = ByteBuffer.allocate(PAYLOAD_BYTES);
 
   /** Throws {@code DISK_FULL} if the file cannot be created. */
-  public ScratchFile(SharedDisk disk) throws IOException {
+  public ScratchFile(SharedDisk disk) {
     this.disk = disk;
-    Path path;
     try {
-      path = disk.createTemporaryFile("scratch");
+      Path path = disk.createTemporaryFile("scratch");
+      file = new RandomAccessFile(path.toFile(), "rw");
+      Files.deleteIfExists(path);
     } catch (IOException e) {
       throw createWriteFailure(e);
     }
-    file = new RandomAccessFile(path.toFile(), "rw");
-    Files.deleteIfExists(path);
   }
 
   @Override
-  public void write(int value) throws IOException {
+  public void write(int value) {
     write(new byte[] {(byte) value}, 0, 1);
   }
 
-  /** Throws {@code DISK_FULL} if the write fails, and an {@link IOException} once closed. */
+  /** Throws {@code DISK_FULL} if the write fails, and {@code STATE_LOST} once closed. */
   @Override
-  public synchronized void write(byte[] data, int offset, int length) throws IOException {
+  public synchronized void write(byte[] data, int offset, int length) {
     checkOpen();
     ByteBuffer source = ByteBuffer.wrap(data, offset, length);
     while (source.remaining() >= tail.remaining()) {
@@ -69,7 +72,7 @@ public final class ScratchFile extends OutputStream {
 
   /** Writes {@link #tail} and a prefix of {@code source}. A failure changes no field. */
   @GuardedBy("this")
-  private void writePages(ByteBuffer source) throws IOException {
+  private void writePages(ByteBuffer source) {
     long firstPageIndex = sizeBytes / PAYLOAD_BYTES;
     long endPageIndex = (sizeBytes + source.remaining()) / PAYLOAD_BYTES;
     int pageCount = (int) Math.min(BATCH_PAGE_COUNT, endPageIndex - firstPageIndex);
@@ -88,9 +91,9 @@ public final class ScratchFile extends OutputStream {
     tail.clear();
   }
 
-  private void writeAt(long position, byte[] data) throws IOException {
-    file.seek(position);
+  private void writeAt(long position, byte[] data) {
     try {
+      file.seek(position);
       file.write(data);
     } catch (IOException e) {
       throw createWriteFailure(e);
@@ -105,8 +108,8 @@ public final class ScratchFile extends OutputStream {
   }
 
   /** Appends {@code data}, and returns its offset. */
-  public synchronized long appendBytes(byte[] data) throws IOException {
-    write(data);
+  public synchronized long appendBytes(byte[] data) {
+    write(data, 0, data.length);
     return sizeBytes - data.length;
   }
 
@@ -114,11 +117,8 @@ public final class ScratchFile extends OutputStream {
     return sizeBytes;
   }
 
-  /**
-   * Throws {@code STATE_LOST} if the file is corrupt or unreadable, and an {@link IOException} once
-   * closed.
-   */
-  public synchronized byte[] readBytes(long offset, int length) throws IOException {
+  /** Throws {@code STATE_LOST} if the file is corrupt, unreadable or closed. */
+  public synchronized byte[] readBytes(long offset, int length) {
     checkOpen();
     Objects.checkFromIndexSize(offset, length, sizeBytes);
     ByteBuffer target = ByteBuffer.allocate(length);
@@ -174,14 +174,20 @@ public final class ScratchFile extends OutputStream {
     return (int) (checksum.getValue() ^ pageIndex);
   }
 
-  private void checkOpen() throws IOException {
-    if (!file.getFD().valid()) {
-      throw new IOException("The scratch file is closed");
+  @GuardedBy("this")
+  private void checkOpen() {
+    if (closed) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "The scratch file is closed");
     }
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    file.close();
+  public synchronized void close() {
+    closed = true;
+    try {
+      file.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -83,9 +83,7 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
         }
       }
       tasks.forEach(Futures::await);
-      if (!Checksum.matchesStored(reader.getChecksum(), checksum)) {
-        throw createChangedError(null);
-      }
+      verifyChecksum(reader.getChecksum());
     } catch (KeymineException e) {
       throw translateFailure(storage, e);
     }
@@ -106,9 +104,8 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
     try (ShardReader reader = ShardReaders.openShard(storage, file, schema, sizing)) {
       T result = consumer.apply(reader);
       // Each request for an object names its ETag, so the rest of it need not be downloaded.
-      if (!FileReference.isS3Path(file.getPath())
-          && !Checksum.matchesStored(ShardChecksums.finishChecksum(reader), checksum)) {
-        throw createChangedError(null);
+      if (!FileReference.isS3Path(file.getPath())) {
+        verifyChecksum(ShardChecksums.finishChecksum(reader));
       }
       return result;
     } catch (KeymineException e) {
@@ -148,9 +145,7 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
               hasSplit = Futures.callWithPermits(splitPermits, 1, readSplit);
             }
           });
-      if (!Checksum.matchesStored(reader.getChecksum(), checksum)) {
-        throw createChangedError(null);
-      }
+      verifyChecksum(reader.getChecksum());
     } catch (KeymineException e) {
       throw translateFailure(storage, e);
     }
@@ -185,6 +180,12 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
     } catch (RuntimeException | Error e) {
       splitEnd.completeExceptionally(e);
       throw e;
+    }
+  }
+
+  private void verifyChecksum(String actual) {
+    if (!Checksum.matchesStored(actual, checksum)) {
+      throw createChangedError(null);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.keymine.engine.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.ErrorCode;
@@ -69,7 +68,8 @@ class ScratchFileTest {
   void rejectsWritesAfterClose() throws IOException {
     ScratchFile file = new ScratchFile(new SharedDisk(directory));
     file.close();
-    assertThatIOException().isThrownBy(() -> file.write(1));
+    assertThatThrownBy(() -> file.write(1))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STATE_LOST);
   }
 
   private void assertReadFails(UnaryOperator<byte[]> corruption) throws IOException {

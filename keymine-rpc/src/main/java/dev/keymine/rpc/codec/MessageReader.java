@@ -13,9 +13,15 @@ final class MessageReader {
 
   private final Iterator<Segment> segments;
   private final ByteBuffer body;
+  private final int minAttachmentBytes;
   private int depth;
 
   MessageReader(EncodedMessage message) {
+    this(message, EncodedMessage.MIN_ATTACHMENT_BYTES);
+  }
+
+  MessageReader(EncodedMessage message, int minAttachmentBytes) {
+    this.minAttachmentBytes = minAttachmentBytes;
     segments = message.segments().iterator();
     body = segments.next().memory().asByteBuffer();
   }
@@ -46,7 +52,7 @@ final class MessageReader {
 
   Segment readSegment(ArrayType type) {
     int length = body.getInt();
-    if (length >= EncodedMessage.MIN_ATTACHMENT_BYTES) {
+    if (length >= minAttachmentBytes) {
       Segment attachment = segments.next();
       if (attachment.type() != type || attachment.getByteCount() != length) {
         throw new IllegalArgumentException("expected an attachment of " + length + " " + type);

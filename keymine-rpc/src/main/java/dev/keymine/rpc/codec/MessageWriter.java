@@ -12,7 +12,16 @@ import java.util.List;
 final class MessageWriter {
   private final List<Segment> attachments = new ArrayList<>();
   private ByteBuffer body = ByteBuffer.allocate(256);
+  private final int minAttachmentBytes;
   private long byteCount;
+
+  MessageWriter() {
+    this(EncodedMessage.MIN_ATTACHMENT_BYTES);
+  }
+
+  MessageWriter(int minAttachmentBytes) {
+    this.minAttachmentBytes = minAttachmentBytes;
+  }
 
   /** Returns the body, with room for the {@code bytes} that the caller then appends. */
   ByteBuffer reserveBytes(int bytes) {
@@ -44,7 +53,7 @@ final class MessageWriter {
   }
 
   void writeSegment(Segment segment) {
-    if (segment.memory().byteSize() >= EncodedMessage.MIN_ATTACHMENT_BYTES) {
+    if (segment.memory().byteSize() >= minAttachmentBytes) {
       countBytes(segment.memory().byteSize());
       writeInt(segment.getByteCount());
       attachments.add(segment);

@@ -1,8 +1,6 @@
 package dev.keymine.server.worker;
 
 import dev.keymine.api.JobType;
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOutcome;
@@ -126,11 +124,7 @@ public record ComputedResult(ResultSummary summary, List<byte[]> chunks, Closeab
     @Override
     public byte[] get(int index) {
       long offset = (long) index * CHUNK_BYTES;
-      try {
-        return file.readBytes(offset, (int) Math.min(CHUNK_BYTES, file.getSizeBytes() - offset));
-      } catch (IOException e) {
-        throw new KeymineException(ErrorCode.STATE_LOST, "Cannot read result chunk " + index, e);
-      }
+      return file.readBytes(offset, (int) Math.min(CHUNK_BYTES, file.getSizeBytes() - offset));
     }
   }
 }

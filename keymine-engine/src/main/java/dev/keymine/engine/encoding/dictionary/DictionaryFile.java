@@ -9,8 +9,6 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.store.BlockStore;
 import dev.keymine.engine.encoding.store.FileTrailer;
 import dev.keymine.engine.encoding.values.PackedValues;
-import java.io.DataOutputStream;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +27,11 @@ record DictionaryFile(
     SavedDictionary dictionary,
     BlockStore.Block[] blocks,
     BlockStore store) {
+  private static final FileTrailer<Metadata> TRAILER = new FileTrailer<>(Metadata.class);
+
+  private record Metadata(
+      String snapshotId, long rowCount, SavedDictionary dictionary, long[] blocks) {}
+
   /** Appends the partitions to {@code store}. The file is complete after {@link #completeFile}. */
   static DictionaryFile appendPartitions(
       BlockStore store,
@@ -69,42 +72,17 @@ record DictionaryFile(
 
   /** Reads the trailer of the store's file, or throws {@code STATE_LOST}. */
   static DictionaryFile readFrom(BlockStore store) {
-    return FileTrailer.readFrom(
-        store.getFile(),
-        input ->
-            new DictionaryFile(
-                input.readUTF(),
-                input.readLong(),
-                new SavedDictionary(
-                    new ColumnVersion(input.readInt(), input.readUTF().intern()),
-                    input.readBoolean() ? DictionaryPass.readFrom(input) : null,
-                    FileTrailer.readInts(input),
-                    input.readLong(),
-                    input.readLong()),
-                FileTrailer.readBlocks(input),
-                store));
+    Metadata metadata = TRAILER.readFrom(store.getFile());
+    BlockStore.Block[] blocks = BlockStore.Block.unpackBlocks(metadata.blocks);
+    return new DictionaryFile(
+        metadata.snapshotId, metadata.rowCount, metadata.dictionary, blocks, store);
   }
 
   /** Writes the blocks that are not in the file yet, and the trailer. */
   void completeFile() {
     store.flushBlocks(List.of(blocks));
-    FileTrailer.appendTo(store.getFile(), this::writeMetadata);
-  }
-
-  private void writeMetadata(DataOutputStream output) throws IOException {
-    output.writeUTF(snapshotId);
-    output.writeLong(rowCount);
-    output.writeInt(dictionary.version().columnIndex());
-    output.writeUTF(dictionary.version().lineage());
-    DictionaryPass pass = dictionary.pass();
-    output.writeBoolean(pass != null);
-    if (pass != null) {
-      pass.writeTo(output);
-    }
-    FileTrailer.writeInts(output, dictionary.partitionIndexes());
-    output.writeLong(dictionary.entryCount());
-    output.writeLong(dictionary.valueBytes());
-    FileTrailer.writeBlocks(output, blocks);
+    long[] packed = BlockStore.Block.packBlocks(blocks);
+    TRAILER.appendTo(store.getFile(), new Metadata(snapshotId, rowCount, dictionary, packed));
   }
 
   int getPassIndex() {

@@ -1,9 +1,5 @@
 package dev.keymine.engine.encoding.protocol;
 
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-
 /**
  * One hash range of a column's dictionary. Its partitions are in their owners' memory together.
  *
@@ -22,29 +18,6 @@ public record DictionaryPass(
     long expectedValueBytes,
     long partitionBytes,
     byte[] codeLengths) {
-  public static DictionaryPass readFrom(DataInputStream input) throws IOException {
-    return new DictionaryPass(
-        input.readInt(),
-        input.readInt(),
-        input.readInt(),
-        input.readInt(),
-        input.readLong(),
-        input.readLong(),
-        input.readLong(),
-        input.readNBytes(input.readInt()));
-  }
-
-  public void writeTo(DataOutputStream output) throws IOException {
-    output.writeInt(columnIndex);
-    output.writeInt(passIndex);
-    output.writeInt(passCount);
-    output.writeInt(partitionCount);
-    output.writeLong(expectedEntryCount);
-    output.writeLong(expectedValueBytes);
-    output.writeLong(partitionBytes);
-    output.writeInt(codeLengths.length);
-    output.write(codeLengths);
-  }
 
   public DictionaryPass withSizes(long entryCount, long valueBytes, long maxBytes) {
     return new DictionaryPass(

@@ -5,11 +5,6 @@ import dev.keymine.storage.spi.Digest;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableSchema;
-import dev.keymine.storage.spi.TextEvidence;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 
 /**
  * What the encoded columns of a shard were computed from. They serve any shard with the same {@code
@@ -45,31 +40,5 @@ public record ShardContent(String lookupKey, ScanShard.Result scan) {
   public static String computeLookupKey(String schemaKey, ShardFile file, long sizeBytes) {
     return schemaKey
         + (file.file().sizeBytes() < 0 ? Long.toString(sizeBytes) : file.computeContentId());
-  }
-
-  public static ShardContent readFrom(DataInputStream input) throws IOException {
-    return new ShardContent(
-        input.readUTF(),
-        new ScanShard.Result(
-            input.readLong(),
-            readChecksum(input),
-            input.readLong(),
-            new TextEvidence(input.readBoolean(), input.readBoolean())));
-  }
-
-  /** A checksum with partition values can exceed the limit of {@code readUTF}. */
-  private static String readChecksum(DataInputStream input) throws IOException {
-    return new String(input.readNBytes(input.readInt()), StandardCharsets.UTF_8);
-  }
-
-  public void writeTo(DataOutputStream output) throws IOException {
-    output.writeUTF(lookupKey);
-    output.writeLong(scan.sizeBytes());
-    byte[] checksum = scan.checksum().getBytes(StandardCharsets.UTF_8);
-    output.writeInt(checksum.length);
-    output.write(checksum);
-    output.writeLong(scan.rowCount());
-    output.writeBoolean(scan.textEvidence().hasUtf8());
-    output.writeBoolean(scan.textEvidence().hasNonUtf8());
   }
 }

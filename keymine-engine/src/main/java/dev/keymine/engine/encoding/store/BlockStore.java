@@ -6,9 +6,11 @@ import dev.keymine.common.KeymineException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -60,16 +62,22 @@ public final class BlockStore {
       this.checksum = checksum;
     }
 
-    long getPosition() {
-      return position;
+    /** Returns two words for each of {@code blocks}, which must be in their file. */
+    public static long[] packBlocks(Block[] blocks) {
+      return Arrays.stream(blocks)
+          .flatMapToLong(block ->
+              LongStream.of(block.position, (long) block.checksum << Integer.SIZE | block.length))
+          .toArray();
     }
 
-    int getLength() {
-      return length;
-    }
-
-    int getChecksum() {
-      return checksum;
+    public static Block[] unpackBlocks(long[] words) {
+      Block[] blocks = new Block[words.length / 2];
+      Arrays.setAll(
+          blocks,
+          i ->
+              new Block(
+                  words[2 * i], (int) words[2 * i + 1], (int) (words[2 * i + 1] >>> Integer.SIZE)));
+      return blocks;
     }
 
     private long getResidentBytes() {

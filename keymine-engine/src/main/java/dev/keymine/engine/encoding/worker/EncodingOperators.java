@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding.worker;
 
+import dev.keymine.engine.cluster.PeriodicTask;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.protocol.DropSnapshot;
@@ -61,8 +62,8 @@ public final class EncodingOperators implements AutoCloseable {
   private final ShardAdopter adopter;
   private final SharedRuns sharedRuns;
   private final Relay relay;
-  private final Thread expiryThread;
-  private final Thread readRetryThread;
+  private final PeriodicTask expiry;
+  private final PeriodicTask readRetries;
 
   public EncodingOperators(WorkerContext context) {
     this(context, ShardReaders::openShard);
@@ -76,8 +77,8 @@ public final class EncodingOperators implements AutoCloseable {
     adopter = new ShardAdopter(context, caches);
     relay = new Relay(context.transport());
     sharedRuns = new SharedRuns(context, caches.shards());
-    expiryThread = Thread.startVirtualThread(this::expireIdleState);
-    readRetryThread = Thread.startVirtualThread(this::retryFailedReads);
+    expiry = new PeriodicTask(EXPIRY_INTERVAL, this::expireIdleState);
+    readRetries = new PeriodicTask(READ_RETRY_INTERVAL, this::retryFailedReads);
   }
 
   public void registerHandlers(RequestRouter router) {
@@ -130,38 +131,26 @@ public final class EncodingOperators implements AutoCloseable {
 
   @Override
   public void close() {
-    expiryThread.interrupt();
-    readRetryThread.interrupt();
+    expiry.close();
+    readRetries.close();
     sharedRuns.close();
     replicator.close();
     caches.close();
   }
 
   private void expireIdleState() {
-    try {
-      while (true) {
-        Thread.sleep(EXPIRY_INTERVAL);
-        caches.staging().expireIdle();
-        caches.shards().expireIdle(MAX_IDLE_COLUMN_COUNT);
-        caches.segments().expireIdle();
-        caches.staging().updateUnreservedBytes();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+
+    caches.staging().expireIdle();
+    caches.shards().expireIdle(MAX_IDLE_COLUMN_COUNT);
+    caches.segments().expireIdle();
+    caches.staging().updateUnreservedBytes();
   }
 
   /** Does not share the expiry's thread, which can wait for the lock of a file that hangs. */
   private void retryFailedReads() {
-    try {
-      while (true) {
-        Thread.sleep(READ_RETRY_INTERVAL);
-        caches.shards().retryFailedReads();
-        caches.segments().retryFailedReads();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+
+    caches.shards().retryFailedReads();
+    caches.segments().retryFailedReads();
   }
 
   private CachedColumns listColumns(ListColumns request) {

@@ -1,21 +1,12 @@
 package dev.keymine.engine.incremental.driver;
 
-import dev.keymine.common.Futures;
 import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.incremental.protocol.ColumnMapping;
-import dev.keymine.engine.incremental.protocol.Page;
 import dev.keymine.lattice.PackedSets;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,48 +52,15 @@ public record Baseline(
     return mapping.expandSets(chunks.get(chunkIndex).unpackSets(new SequentialCompute()));
   }
 
-  /** Returns all but the agree sets, whose pages have {@code coverId} as their text. */
-  Page createManifest(String coverId) {
-    List<String> texts = new ArrayList<>(List.of(coverId, jobId, encodingId));
-    texts.addAll(shardRowsIds);
-    List<long[]> arrays =
-        new ArrayList<>(
-            List.of(
-                new long[] {chunks.size(), digestColumnIndexes.size()},
-                Page.widenValues(codeBits),
-                shardRowCounts,
-                Page.widenValues(mapping.listBitsByColumn())));
-    digestColumnIndexes.forEach(columnIndexes -> arrays.add(Page.widenValues(columnIndexes)));
-    distinctCounts.forEach((lhs, count) ->
-        arrays.add(
-            LongStream.concat(LongStream.of(count), lhs.stream().mapToLong(id -> id)).toArray()));
-    return new Page(texts, arrays);
-  }
-
-  /** {@code readChunk} is given the id of the cover, and the index of a chunk. */
-  static Baseline fromManifest(Page manifest, BiFunction<String, Integer, PackedSets> readChunk) {
-    List<String> texts = manifest.texts();
-    Iterator<long[]> arrays = manifest.arrays().iterator();
-    int[] sizes = Page.narrowValues(arrays.next());
-    int[] codeBits = Page.narrowValues(arrays.next());
-    long[] shardRowCounts = arrays.next();
-    ColumnMapping mapping = ColumnMapping.fromBitsByColumn(Page.narrowValues(arrays.next()));
-    List<int[]> digestColumnIndexes =
-        Stream.generate(arrays::next).limit(sizes[1]).map(Page::narrowValues).toList();
-    Map<List<Integer>, Long> distinctCounts = new HashMap<>();
-    arrays.forEachRemaining(entry ->
-        distinctCounts.put(
-            Arrays.stream(entry).skip(1).mapToObj(Math::toIntExact).toList(), entry[0]));
+  /** Returns this baseline with other agree sets. */
+  Baseline withChunks(List<PackedSets> otherChunks) {
     return new Baseline(
-        texts.get(1),
-        texts.get(2),
+        jobId,
+        encodingId,
         codeBits,
-        texts.subList(3, texts.size()),
+        shardRowsIds,
         shardRowCounts,
-        Futures.mapConcurrently(
-            IntStream.range(0, sizes[0]).boxed().toList(),
-            BaselineClient.PAGE_CONCURRENCY,
-            chunkIndex -> readChunk.apply(texts.get(0), chunkIndex)),
+        otherChunks,
         digestColumnIndexes,
         mapping,
         distinctCounts);

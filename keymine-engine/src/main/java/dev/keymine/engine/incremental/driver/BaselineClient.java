@@ -9,7 +9,7 @@ import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
-import dev.keymine.engine.incremental.protocol.Page;
+import dev.keymine.engine.incremental.protocol.PageCodec;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.lattice.PackedSets;
 import dev.keymine.rpc.Request;
@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,10 +44,18 @@ public final class BaselineClient {
 
   private static final long MIN_BYTES_PER_SECOND = 16 << 20;
 
+  private static final PageCodec<Manifest> MANIFESTS = new PageCodec<>(Manifest.class);
+  private static final PageCodec<CoverChunk> CHUNKS = new PageCodec<>(CoverChunk.class);
+
   private final JobContext job;
   private final WorkerRegistry workers;
   private final WorkerClient client;
   private final String signature;
+
+  /** {@code baseline} lacks its chunks, whose pages have the same {@code coverId}. */
+  private record Manifest(String coverId, int chunkCount, Baseline baseline) {}
+
+  private record CoverChunk(String coverId, int chunkIndex, PackedSets sets) {}
 
   /** An earlier baseline, and the workers that have some of its witnesses. */
   record Loaded(BaselineRequests.Key key, Baseline baseline, List<String> witnessHolderIds) {}
@@ -81,15 +90,17 @@ public final class BaselineClient {
     // A replaced driver, or another job on the snapshot, writes the same files.
     String coverId = job.tag.jobId() + "/" + job.tag.epoch() + "/" + job.createTaskId();
     List<Runnable> writes = new ArrayList<>();
-    writes.add(
-        () -> writeCopies(MANIFEST_NAME, baseline.createManifest(coverId), 0, MANIFEST_COPY_COUNT));
+    Manifest manifest =
+        new Manifest(coverId, baseline.chunks().size(), baseline.withChunks(List.of()));
+    writes.add(() ->
+        writeCopies(
+            MANIFEST_NAME, MANIFESTS.encodePage(getKey(), manifest), 0, MANIFEST_COPY_COUNT));
     for (int chunkIndex : IntStream.range(0, baseline.chunks().size()).toArray()) {
-      String name = formatCoverName(chunkIndex);
+      CoverChunk chunk = new CoverChunk(coverId, chunkIndex, baseline.chunks().get(chunkIndex));
       writes.add(() ->
           writeCopies(
-              name,
-              job.compute.call(() ->
-                  CoverPages.createPage(List.of(coverId, name), baseline.chunks().get(chunkIndex))),
+              formatCoverName(chunkIndex),
+              job.compute.call(() -> CHUNKS.encodePage(getKey(), chunk)),
               chunkIndex * COVER_COPY_COUNT,
               COVER_COPY_COUNT));
     }
@@ -128,26 +139,7 @@ public final class BaselineClient {
               .forEach(name ->
                   holderIdsByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(workerId)));
       try {
-        Page manifest = readPage(key, MANIFEST_NAME, holderIdsByName, _ -> true);
-        AtomicLong coverBytes = new AtomicLong();
-        Baseline baseline =
-            Baseline.fromManifest(
-                manifest,
-                (coverId, chunkIndex) -> {
-                  List<String> texts = List.of(coverId, formatCoverName(chunkIndex));
-                  Page page =
-                      readPage(
-                          key,
-                          texts.getLast(),
-                          holderIdsByName,
-                          found -> found.texts().equals(texts));
-                  PackedSets chunk = job.compute.call(() -> CoverPages.readSets(page));
-                  if (coverBytes.addAndGet(chunk.countBytes()) > maxCoverBytes) {
-                    throw new ReuseException(
-                        "the agree sets of the earlier job do not fit the driver's memory");
-                  }
-                  return chunk;
-                });
+        Baseline baseline = readBaseline(key, holderIdsByName, maxCoverBytes);
         return new Loaded(
             key,
             baseline,
@@ -162,16 +154,38 @@ public final class BaselineClient {
     throw failures.getFirst();
   }
 
-  private Page readPage(
+  private Baseline readBaseline(
+      BaselineRequests.Key key, Map<String, List<String>> holderIdsByName, long maxCoverBytes) {
+    Manifest manifest = readPage(MANIFESTS, key, MANIFEST_NAME, holderIdsByName, _ -> true);
+    AtomicLong coverBytes = new AtomicLong();
+    Function<Integer, PackedSets> readChunk =
+        index -> {
+          Predicate<CoverChunk> isExpected =
+              chunk -> chunk.coverId.equals(manifest.coverId) && chunk.chunkIndex == index;
+          PackedSets sets =
+              readPage(CHUNKS, key, formatCoverName(index), holderIdsByName, isExpected).sets;
+          if (coverBytes.addAndGet(sets.countBytes()) > maxCoverBytes) {
+            throw new ReuseException(
+                "the agree sets of the earlier job do not fit the driver's memory");
+          }
+          return sets;
+        };
+    List<Integer> indexes = IntStream.range(0, manifest.chunkCount).boxed().toList();
+    return manifest.baseline.withChunks(
+        Futures.mapConcurrently(indexes, PAGE_CONCURRENCY, readChunk));
+  }
+
+  private <T extends Record> T readPage(
+      PageCodec<T> codec,
       BaselineRequests.Key key,
       String name,
       Map<String, List<String>> holderIdsByName,
-      Predicate<Page> isExpected) {
-    List<Page> pages = new ArrayList<>();
+      Predicate<T> isExpected) {
+    List<T> pages = new ArrayList<>();
     for (String workerId : holderIdsByName.getOrDefault(name, List.of())) {
       queryWorkers(List.of(workerId), new BaselineRequests.ReadPages(key, name, 0))
           .values()
-          .forEach(reply -> pages.addAll(reply.decodePages(key)));
+          .forEach(reply -> pages.addAll(codec.decodePages(key, reply)));
       pages.removeIf(isExpected.negate());
       if (!pages.isEmpty()) {
         return pages.getFirst();
@@ -182,14 +196,13 @@ public final class BaselineClient {
   }
 
   /** Stores a page on {@code copyCount} workers, from the {@code offset}-th after the driver's. */
-  private void writeCopies(String name, Page page, int offset, int copyCount) {
+  private void writeCopies(String name, byte[] page, int offset, int copyCount) {
     List<String> workerIds = new ArrayList<>(workers.listReducerIds());
     Collections.rotate(workerIds, -workerIds.indexOf(job.driverId) - offset);
     var _ =
         queryWorkers(
             workerIds.subList(0, Math.min(copyCount, workerIds.size())),
-            new BaselineRequests.WritePages(
-                getKey(), name, List.of(page.encode(getKey())), /* appends= */ false));
+            new BaselineRequests.WritePages(getKey(), name, List.of(page), /* appends= */ false));
   }
 
   private static String formatCoverName(int chunkIndex) {

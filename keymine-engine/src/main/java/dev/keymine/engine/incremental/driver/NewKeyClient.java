@@ -2,6 +2,7 @@ package dev.keymine.engine.incremental.driver;
 
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.incremental.protocol.KeyFilter;
 import dev.keymine.engine.incremental.protocol.KeyRequests;
 import dev.keymine.engine.incremental.protocol.NewRowScope;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -127,8 +129,9 @@ public final class NewKeyClient {
               + lists.stream().mapToLong(KeyRequests.KeyList::nullRowCount).sum();
     }
 
-    private static long[] sortDistinct(Stream<KeyRequests.PackedKeys> lists) {
-      long[] sorted = lists.flatMapToLong(KeyRequests.PackedKeys::unpackKeys).sorted().toArray();
+    private static long[] sortDistinct(Stream<PackedLongs> lists) {
+      long[] sorted =
+          lists.map(PackedLongs::unpack).flatMapToLong(Arrays::stream).sorted().toArray();
       return IntStream.range(0, sorted.length)
           .filter(i -> i == 0 || sorted[i] != sorted[i - 1])
           .mapToLong(i -> sorted[i])
@@ -138,13 +141,10 @@ public final class NewKeyClient {
 
   private static <R> List<R> mapBatches(
       List<KeyBudget> budgets, Function<List<KeyBudget>, List<R>> mapBatch) {
-    List<R> results = new ArrayList<>();
-    for (int start = 0; start < budgets.size(); start += MAX_QUERY_COUNT) {
-      results.addAll(
-          mapBatch.apply(
-              budgets.subList(start, Math.min(start + MAX_QUERY_COUNT, budgets.size()))));
-    }
-    return results;
+    return budgets.stream()
+        .gather(Gatherers.windowFixed(MAX_QUERY_COUNT))
+        .flatMap(batch -> mapBatch.apply(batch).stream())
+        .toList();
   }
 
   private List<KeyRequests.Query> createQueries(List<KeyBudget> batch, boolean forCounts) {

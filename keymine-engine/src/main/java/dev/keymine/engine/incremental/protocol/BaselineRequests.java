@@ -4,9 +4,11 @@ import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.BulkRequest;
 import dev.keymine.rpc.Request;
 import java.util.List;
-import java.util.stream.Stream;
 
-/** The requests to a worker's store of baselines. A file is a sequence of encoded {@link Page}s. */
+/**
+ * The requests to a worker's store of baselines. A file is a sequence of pages; see {@link
+ * PageCodec}.
+ */
 public final class BaselineRequests {
   private BaselineRequests() {}
 
@@ -32,10 +34,5 @@ public final class BaselineRequests {
       implements Request<Pages>, BulkRequest {}
 
   /** The reply to {@link ReadPages}; {@code nextOffset} is -1 if no further page can be read. */
-  public record Pages(List<byte[]> pages, long nextOffset) {
-    /** Returns the intact pages. */
-    public List<Page> decodePages(Key key) {
-      return pages.stream().flatMap(bytes -> Stream.ofNullable(Page.decode(bytes, key))).toList();
-    }
-  }
+  public record Pages(List<byte[]> pages, long nextOffset) {}
 }

@@ -1,10 +1,8 @@
 package dev.keymine.engine.incremental.protocol;
 
 import dev.keymine.lattice.ColumnSet;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Translates agree sets between the bits of a search and those of a baseline, in which bit {@code i
@@ -14,19 +12,6 @@ import java.util.stream.IntStream;
  * @param constantColumns table indexes of the columns on which all pairs agree
  */
 public record ColumnMapping(List<int[]> classes, int[] constantColumns, int tableColumnCount) {
-  /** The inverse of {@link #listBitsByColumn}. */
-  public static ColumnMapping fromBitsByColumn(int[] bitsByColumn) {
-    List<int[]> classes = new ArrayList<>();
-    for (int bit :
-        IntStream.rangeClosed(0, Arrays.stream(bitsByColumn).reduce(0, Math::max)).toArray()) {
-      classes.add(
-          IntStream.range(0, bitsByColumn.length)
-              .filter(column -> bitsByColumn[column] == bit)
-              .toArray());
-    }
-    int[] constantColumns = classes.set(0, new int[0]);
-    return new ColumnMapping(classes, constantColumns, bitsByColumn.length);
-  }
 
   /**
    * Returns each table column's bit of the search: 0 for a constant, and -1 if it is not selected.

@@ -1,15 +1,12 @@
 package dev.keymine.engine.incremental.protocol;
 
-import dev.keymine.engine.encoding.values.BitPacking;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.rpc.Request;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The requests by which a driver learns which keys new rows share with old ones. */
@@ -63,18 +60,5 @@ public final class KeyRequests {
    * @param overflowed whether the keys exceed the limit, which voids the other components
    */
   public record KeyList(
-      PackedKeys keys, PackedKeys exclusiveKeys, long nullRowCount, boolean overflowed) {}
-
-  /** A block of {@link BitPacking}. */
-  public record PackedKeys(int count, byte[] block) {
-    public static PackedKeys packKeys(Collection<Long> keys) {
-      long[] values = keys.stream().mapToLong(Long::longValue).toArray();
-      return new PackedKeys(
-          values.length, values.length == 0 ? new byte[0] : BitPacking.pack(values, values.length));
-    }
-
-    public LongStream unpackKeys() {
-      return count == 0 ? LongStream.empty() : Arrays.stream(BitPacking.unpack(block, count));
-    }
-  }
+      PackedLongs keys, PackedLongs exclusiveKeys, long nullRowCount, boolean overflowed) {}
 }

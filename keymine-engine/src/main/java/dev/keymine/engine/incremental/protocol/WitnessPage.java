@@ -1,7 +1,6 @@
 package dev.keymine.engine.incremental.protocol;
 
 import dev.keymine.kernel.record.Witnesses;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -12,6 +11,7 @@ import java.util.List;
  * @param digestColumnIndexes the table columns that they cover
  */
 public record WitnessPage(String encodingId, int[] digestColumnIndexes, Witnesses witnesses) {
+  public static final PageCodec<WitnessPage> CODEC = new PageCodec<>(WitnessPage.class);
   public static final String FILE_NAME = "witnesses";
 
   /** The file of those that were found on an earlier snapshot. */
@@ -40,27 +40,7 @@ public record WitnessPage(String encodingId, int[] digestColumnIndexes, Witnesse
     return new BaselineRequests.WritePages(
         key,
         fileName,
-        pages.stream().map(page -> page.toPage().encode(key)).toList(),
+        pages.stream().map(page -> CODEC.encodePage(key, page)).toList(),
         /* appends= */ true);
-  }
-
-  public static WitnessPage fromPage(Page page) {
-    List<long[]> arrays = page.arrays();
-    return new WitnessPage(
-        page.texts().getFirst(),
-        Page.narrowValues(arrays.get(0)),
-        new Witnesses(
-            arrays.subList(3, arrays.size()).toArray(long[][]::new), arrays.get(1), arrays.get(2)));
-  }
-
-  private Page toPage() {
-    List<long[]> arrays =
-        new ArrayList<>(
-            List.of(
-                Page.widenValues(digestColumnIndexes),
-                witnesses.firstDigests(),
-                witnesses.secondDigests()));
-    arrays.addAll(List.of(witnesses.agreeSets()));
-    return new Page(List.of(encodingId), arrays);
   }
 }

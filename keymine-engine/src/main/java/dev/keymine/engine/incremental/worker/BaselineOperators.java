@@ -27,7 +27,8 @@ public record BaselineOperators(WorkerContext context, BaselineStore store) {
         BaselineRequests.Pages pages =
             store.readPages(new BaselineRequests.ReadPages(request.source(), name, offset));
         List<WitnessPage> kept =
-            compute.call(() -> filter.filterPages(decodePages(pages, request.source())));
+            compute.call(
+                () -> filter.filterPages(WitnessPage.CODEC.decodePages(request.source(), pages)));
         store.writePages(WitnessPage.createAppendRequest(request.target(), draftName, kept));
         offset = pages.nextOffset();
       }
@@ -46,17 +47,12 @@ public record BaselineOperators(WorkerContext context, BaselineStore store) {
         context
             .getCompute(request.tag())
             .call(() ->
-                decodePages(pages, request.key()).stream()
+                WitnessPage.CODEC.decodePages(request.key(), pages).stream()
                     .map(page -> page.witnesses().agreeSets())
                     .map(sets ->
                         WitnessRequests.SetSlice.gatherSets(
                             sets, request.slice().findMembers(sets)))
                     .toList());
     return new WitnessRequests.WitnessedSets(lists, pages.nextOffset());
-  }
-
-  private static List<WitnessPage> decodePages(
-      BaselineRequests.Pages pages, BaselineRequests.Key key) {
-    return pages.decodePages(key).stream().map(WitnessPage::fromPage).toList();
   }
 }

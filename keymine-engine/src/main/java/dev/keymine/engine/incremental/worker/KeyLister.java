@@ -2,6 +2,7 @@ package dev.keymine.engine.incremental.worker;
 
 import dev.keymine.common.Compute;
 import dev.keymine.engine.encoding.Chunk;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.incremental.protocol.KeyFilter;
 import dev.keymine.engine.incremental.protocol.KeyRequests;
 import dev.keymine.engine.incremental.protocol.NewRows;
@@ -83,10 +84,14 @@ final class KeyLister {
         });
     boolean overflowed = hasOverflowed.getAsBoolean();
     return new KeyRequests.KeyList(
-        KeyRequests.PackedKeys.packKeys(overflowed ? Set.of() : keys),
-        KeyRequests.PackedKeys.packKeys(overflowed ? Set.of() : exclusiveKeys),
+        packKeys(overflowed ? Set.of() : keys),
+        packKeys(overflowed ? Set.of() : exclusiveKeys),
         nullRowCount.get(),
         overflowed);
+  }
+
+  private static PackedLongs packKeys(Set<Long> keys) {
+    return PackedLongs.pack(keys.stream().mapToLong(Long::longValue).toArray());
   }
 
   private static void addNewKeys(

@@ -4,8 +4,6 @@ import dev.keymine.api.Rule;
 import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.api.join.TableReference;
 import dev.keymine.api.result.JoinReport;
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.values.PackedValues;
@@ -21,7 +19,6 @@ import dev.keymine.engine.runtime.ScratchFile;
 import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.storage.spi.Snapshot;
-import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -98,8 +95,7 @@ public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
       long rowLimit,
       long memoryBytes,
       LongConsumer checkCount,
-      Consumer<FindRows.RowId> consumer)
-      throws IOException {
+      Consumer<FindRows.RowId> consumer) {
     try (ScratchFile file = new ScratchFile(session.context.disk())) {
       ValueShuffle shuffle = createShuffle(List.of(rule));
       Queue<Page> pages = new ArrayDeque<>();
@@ -177,14 +173,9 @@ public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
   }
 
   private static Page writePage(PackedValues values, ScratchFile file) {
-    try {
-      long offset = file.appendBytes(values.lengths());
-      file.write(values.data());
-      return new Page(offset, values.count(), values.lengths().length, values.data().length);
-    } catch (IOException e) {
-      throw new KeymineException(
-          ErrorCode.DISK_FULL, "Cannot write the orphan values: " + e.getMessage(), e);
-    }
+    long offset = file.appendBytes(values.lengths());
+    file.appendBytes(values.data());
+    return new Page(offset, values.count(), values.lengths().length, values.data().length);
   }
 
   private void findRows(

@@ -6,8 +6,6 @@ import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.ScratchFile;
 import dev.keymine.rpc.ByteSlice;
 import dev.keymine.storage.file.SharedDisk;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,7 +20,6 @@ final class ScanStore implements JobRegistry.Resource {
   final Map<Integer, ShardRuns> shards = new ConcurrentHashMap<>();
 
   private final ScratchFile file;
-  private volatile boolean released;
 
   record Run(long offset, int sizeBytes) {}
 
@@ -36,13 +33,9 @@ final class ScanStore implements JobRegistry.Resource {
     /** Returns the offset of {@code records} in the file, unless they are empty. */
     long addRun(int keyIndex, long rowCount, long nullCount, byte[] records) {
       long offset = 0;
-      try {
-        if (records.length > 0) {
-          offset = file.appendBytes(records);
-          runs.add(new Run(offset, records.length));
-        }
-      } catch (IOException e) {
-        throw createWriteError(e);
+      if (records.length > 0) {
+        offset = file.appendBytes(records);
+        runs.add(new Run(offset, records.length));
       }
       valueRowCounts.merge(keyIndex, rowCount, Long::sum);
       nullRowCounts.merge(keyIndex, nullCount, Long::sum);
@@ -70,11 +63,7 @@ final class ScanStore implements JobRegistry.Resource {
   }
 
   ScanStore(SharedDisk disk) {
-    try {
-      file = new ScratchFile(disk);
-    } catch (IOException e) {
-      throw createWriteError(e);
-    }
+    file = new ScratchFile(disk);
   }
 
   /** Returns the records of a run, without padding, or throws {@code STATE_LOST}. */
@@ -82,7 +71,7 @@ final class ScanStore implements JobRegistry.Resource {
     try {
       byte[] records = file.readBytes(run.offset, run.sizeBytes);
       return new ByteSlice(records, 0, records.length);
-    } catch (IOException | KeymineException e) {
+    } catch (KeymineException e) {
       shards.clear();
       throw new KeymineException(
           ErrorCode.STATE_LOST, "Cannot read the values of a join: " + e.getMessage(), e);
@@ -91,20 +80,6 @@ final class ScanStore implements JobRegistry.Resource {
 
   @Override
   public void release() {
-    released = true;
-    Thread.startVirtualThread(() -> {
-      try {
-        file.close();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    });
-  }
-
-  private KeymineException createWriteError(IOException cause) {
-    return new KeymineException(
-        released ? ErrorCode.STATE_LOST : ErrorCode.DISK_FULL,
-        "Cannot write the values of a join: " + cause.getMessage(),
-        cause);
+    Thread.startVirtualThread(file::close);
   }
 }

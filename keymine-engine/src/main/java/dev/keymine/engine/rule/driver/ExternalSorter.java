@@ -1,10 +1,8 @@
 package dev.keymine.engine.rule.driver;
 
-import dev.keymine.common.KeymineException;
+import dev.keymine.common.Futures;
 import dev.keymine.engine.runtime.ScratchFile;
 import dev.keymine.storage.file.SharedDisk;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,9 +42,7 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
   }
 
   void addRecord(byte[] record) {
-    if (Thread.currentThread().isInterrupted()) {
-      throw KeymineException.from(new InterruptedException());
-    }
+    Futures.throwIfInterrupted();
     records.add(record);
     recordCount++;
     usedBytes += record.length + RECORD_OVERHEAD_BYTES;
@@ -95,7 +91,7 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     if (file != null) {
       file.close();
     }
@@ -110,24 +106,20 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
 
   private void writeRun() {
     List<byte[]> run = takeSortedRecords();
-    try {
-      file = file == null ? new ScratchFile(disk) : file;
-      long startOffset = file.getSizeBytes();
-      ByteBuffer buffer =
-          ByteBuffer.allocate(Math.clamp(usedBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
-      for (byte[] record : run) {
-        int sizeBytes = Integer.BYTES + record.length;
-        if (buffer.remaining() < sizeBytes) {
-          file.write(buffer.array(), 0, buffer.position());
-          buffer = buffer.capacity() < sizeBytes ? ByteBuffer.allocate(sizeBytes) : buffer.clear();
-        }
-        buffer.putInt(record.length).put(record);
+    file = file == null ? new ScratchFile(disk) : file;
+    long startOffset = file.getSizeBytes();
+    ByteBuffer buffer =
+        ByteBuffer.allocate(Math.clamp(usedBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
+    for (byte[] record : run) {
+      int sizeBytes = Integer.BYTES + record.length;
+      if (buffer.remaining() < sizeBytes) {
+        file.write(buffer.array(), 0, buffer.position());
+        buffer = buffer.capacity() < sizeBytes ? ByteBuffer.allocate(sizeBytes) : buffer.clear();
       }
-      file.write(buffer.array(), 0, buffer.position());
-      runs.add(new Run(startOffset, file.getSizeBytes(), run.size()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      buffer.putInt(record.length).put(record);
     }
+    file.write(buffer.array(), 0, buffer.position());
+    runs.add(new Run(startOffset, file.getSizeBytes(), run.size()));
     usedBytes = 0;
   }
 
@@ -158,15 +150,11 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
     private ByteBuffer fillBuffer(int minBytes) {
       if (buffer.remaining() < minBytes) {
         bufferOffset += buffer.position();
-        try {
-          buffer =
-              ByteBuffer.wrap(
-                  file.readBytes(
-                      bufferOffset,
-                      (int) Math.min(Math.max(minBytes, bufferBytes), endOffset - bufferOffset)));
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
+        buffer =
+            ByteBuffer.wrap(
+                file.readBytes(
+                    bufferOffset,
+                    (int) Math.min(Math.max(minBytes, bufferBytes), endOffset - bufferOffset)));
       }
       return buffer;
     }

@@ -9,7 +9,6 @@ import dev.keymine.engine.join.driver.TableJoiner;
 import dev.keymine.engine.join.protocol.JoinCounts;
 import dev.keymine.engine.rule.protocol.CountViolations;
 import dev.keymine.engine.shuffle.protocol.FindRows;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -70,8 +69,7 @@ record ForeignKeyChecker(ClusterSession session, TableJoiner joiner) {
       ListingOptions listing,
       long memoryBytes,
       Consumer<CountViolations.Tally> checkTally,
-      Consumer<ListedRow> consumer)
-      throws IOException {
+      Consumer<ListedRow> consumer) {
     RowOrder order = new RowOrder(session.snapshot);
     try (ExternalSorter rows = new ExternalSorter(session.context.disk(), memoryBytes)) {
       TableJoiner.OrphanCounts counts =

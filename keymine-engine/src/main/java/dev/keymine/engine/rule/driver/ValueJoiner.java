@@ -7,7 +7,6 @@ import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.engine.snapshot.ReadRow;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.TableSchema;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,7 +102,7 @@ final class ValueJoiner implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     entries.close();
   }
 

@@ -128,7 +128,7 @@ final class ViolationLister {
   }
 
   /** Passes on the rows within the listing's limit, and returns the counts of all. */
-  private Tally selectFirstRows(Consumer<ListedRow> consumer) throws IOException {
+  private Tally selectFirstRows(Consumer<ListedRow> consumer) {
     if (listing.rowLimit() == 0) {
       return selectRows(consumer);
     }
@@ -142,7 +142,7 @@ final class ViolationLister {
     }
   }
 
-  private Tally selectRows(Consumer<ListedRow> consumer) throws IOException {
+  private Tally selectRows(Consumer<ListedRow> consumer) {
     if (rule.references() != null) {
       TableJoiner.OrphanCounts counts =
           foreignKeys.selectOrphans(rule, listing, shareBytes, this::checkMinSize, consumer);
@@ -200,8 +200,7 @@ final class ViolationLister {
       Tally tally,
       int partCount,
       IntFunction<List<CountViolations.Group>> listGroups,
-      Consumer<ListedRow> consumer)
-      throws IOException {
+      Consumer<ListedRow> consumer) {
     checkMinSize(tally);
     GroupRowCollector collector = new GroupRowCollector(session, item, listing, shareBytes);
     try (ExternalSorter groupRows = createSorter()) {
@@ -233,8 +232,7 @@ final class ViolationLister {
    * Adds the rows of {@code source} to {@code sorter}, each with its sort key if there is an
    * ordering.
    */
-  private void sortGroupRows(Consumer<Consumer<GroupRow>> source, ExternalSorter sorter)
-      throws IOException {
+  private void sortGroupRows(Consumer<Consumer<GroupRow>> source, ExternalSorter sorter) {
     if (listing.keepBy() == null) {
       source.accept(row -> sorter.addRecord(row.encodeRecord()));
       return;

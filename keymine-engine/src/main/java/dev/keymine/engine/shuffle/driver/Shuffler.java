@@ -176,10 +176,6 @@ public final class Shuffler {
         .toList();
   }
 
-  public int getSlotIndex() {
-    return slotIndex;
-  }
-
   /** Returns the most record bytes that a reducer holds at once. */
   public double getWaveCapacityBytes() {
     return Math.min((double) session.config.maxWaveBytes(), getMemoryCapacityBytes());
