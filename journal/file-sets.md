@@ -18,7 +18,7 @@ A snapshot needs a statement of its files, and the same evidence is refused ever
 |---|---|---|
 | `LocalListing`, `ObjectListing` | The worker that lists | Expand the patterns |
 | `DirectoryInspector` | The same | Omit what is certainly no data, and report each other marker as a `Finding` |
-| `FileSetRules`, with `NumberedFiles` and `PartitionSpellings` | The leader, or the local command | Decide, from the findings of all workers and the user's options |
+| `FileSetRules`, with `NumberedFiles`, `CopyNames`, `DatabricksCommits`, `ShellWildcard` and `PartitionSpellings` | The leader, or the local command | Decide, from the findings of all workers and the user's options |
 
 Workers report and do not decide, because `_SUCCESS` may lie on one worker and the gap on another, and because each message and its
 override then exist once.
@@ -30,9 +30,9 @@ These were compared by the layouts that they would get wrong, not by a measureme
 | Question | Chosen | Rejected |
 |---|---|---|
 | What does `any` lift? | Only the statement, and the refusal of a worker or directory without a match. The declared size must still be registered | Lifting all checks: a nightly job with a varying count would also lose `_temporary`. Keeping the match on every worker: a table on two of 200 workers would have no opt-out |
-| Do named paths lift the markers? | Only with a count | Paths alone: a shell expands `out/*.parquet` before the program sees it. For the same reason, paths that are all the files of their directories are checked for gaps |
+| Do named paths lift the markers? | Only with a count | Paths alone: a shell expands `out/*.parquet` before the program sees it. For the same reason, named paths get every other check too (see below) |
 | A gap in `part-N` | Refused without `_SUCCESS`, a Databricks commit or a streaming log. Spark's `.c000` names are exempt | No exemption: each partition has only the tasks that had its rows, and a dynamic overwrite writes no `_SUCCESS`. Requiring index 0: some writers count from 1 |
-| A backup copy | Any words added to another file's name | The list `copy`, `bak`, `old`: it missed `a - Kopie.csv` and `a (1).csv`. The cost is that `orders_eu.csv` beside `orders.csv` needs an option. Hive's `_copy_1` ends in a number, and passes |
+| A backup copy | Any words added to another file's name | The list `copy`, `bak`, `old`: it missed `a - Kopie.csv` and `a (1).csv`. The cost is that `orders_eu.csv` beside `orders.csv` needs an option. Hive's `000000_0_copy_1` is that writer's name for a later insert, and passes |
 | One inode in two partitions | Refused, hard links too. A path with a subset of the values is an alias | Lifting it by `--equal-files distinct` alone: jobs that pass that option for equal names would silently count `day=latest` twice. So it needs a count too |
 | `N-of-M` over partitions ([X61](bug-x61-filtered-numbered-set.md)) | Each partition has its own sets | One set over all partitions: it has the same names as two sets that have each lost a file. A needless refusal is the smaller harm |
 | Databricks | Omit removed files and failed tasks, and refuse a job without a commit | Refusing removed files: every overwrite leaves them until a vacuum. Omitting uncommitted ones: a copy that lost its commit marker looks the same |
@@ -52,7 +52,20 @@ Each row is one set of bytes with two histories. A count settles the first four,
 | `archive/day=1/a.csv` and `b.csv` ([W66](bug-w66-linked-partition-unchecked.md)) | Moved out of a streaming sink, whose log lacks `b.csv` | Plain files |
 | `zone=NULL/a.csv`, without another NULL | DuckDB up to 1.4 wrote a NULL | A later version wrote the text `NULL`. Only Parquet records its writer, and is refused for the earlier ones |
 
-The markers of Databricks apply to the files in their own directory on their own worker. A copy that separates them needs a count.
+## One verdict, however the files are named or spread
+
+A test of the first version found three kinds of wrong answer. Each came from a decision that was made with part of the evidence.
+
+| Find | Cause | Now |
+|---|---|---|
+| `profile t/*` read `a.csv.bak`, and missed an absent file of a Databricks commit. `t/train-*` missed one of an `N-of-M` set | A named path was trusted, and only a list of all files with one extension counted as an expansion | A copy is accepted only if it is named and its original is not, as in `t t/a.csv.bak`. An absent file is missing if some `PREFIX*SUFFIX` matches it and the named files, and no other file |
+| A commit on one worker did not remove a file on another, a start marker refused a job whose commit lay elsewhere, and a worker with only `_unknown.csv` reported nothing | Workers sent verdicts | They send the markers' content, one hidden file of each extension, and `_SUCCESS` where it lies. The leader applies them to all listings |
+| `part-00000.bak`, `Copy of orders.csv`, `#orders.csv#` and `orders_backup_20260101.csv` were read | Separate patterns for a suffix and an infix, which needed an extension | One rule: the added text, wherever it is, has a letter, `~`, `#` or `(` |
+
+Inferring one wildcard was rejected. The narrowest, `train-0000*-of-00012.csv`, does not match the lost files 10 and 11, and there are several widest ones. Instead, each unlisted file is reduced
+to how much of the common prefix and suffix it has. A worker sends one file for each such pair, so two named files beside a million others cost a few findings.
+
+The cost is that `profile orders.csv eu_orders.csv` needs a count and `--equal-files distinct`, since it has the arguments of `profile *`. A wildcard that a shell expands to one file cannot be told from that file's name.
 
 ## Wrong guesses
 

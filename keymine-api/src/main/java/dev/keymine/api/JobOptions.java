@@ -270,7 +270,7 @@ public record JobOptions(
     List<String> names = schema.columns().stream().map(TableColumn::name).toList();
     Set<String> structNames = new HashSet<>();
     for (String name : Stream.concat(columns.stream(), excludedColumns.stream()).toList()) {
-      if (schema.isStruct(name)) {
+      if (schema.isStructInAnyFile(name)) {
         structNames.add(name);
       } else if (!names.contains(name)) {
         throw new KeymineException(

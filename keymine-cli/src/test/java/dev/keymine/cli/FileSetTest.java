@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -225,6 +226,81 @@ class FileSetTest {
     checkLocally(listPaths(writeTable(names + " " + otherName), names)).assertSuccess();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a.csv a.csv.bak b.csv                                  |*      |copy of
+          a.csv a(1).csv notes.txt                               |*.csv  |copy of
+          a.csv b.csv .c.csv                                     |[!.]*  |.c.csv
+          train-0-of-3.csv train-1-of-3.csv test-0-of-1.csv      |train-*|train-2-of-3.csv
+          part-0.csv part-2.csv other.csv                        |part-* |part-1*
+          p-tid-1-a.csv _started_1:                              |*      |uncommitted
+          a.csv b.csv _committed_1:{'added':['c.csv'],'removed':[]}|*.csv|c.csv: the file is missing
+          a.csv b.csv _committed_1:{'added':['c.csv'],'removed':[]}|*    |c.csv: the file is missing
+          """)
+  void refusesThePathsThatAShellExpanded(String layout, String glob, String message)
+      throws IOException {
+    List<String> paths = expandGlob(writeTable(layout), glob);
+    checkLocally(paths).assertFailure(2, message);
+    createSnapshot(paths, "--expect-shards=any").assertFailure(2, message);
+  }
+
+  @Test
+  void ignoresAMissingFileThatTheShellWouldNotHaveMatched() throws IOException {
+    String table =
+        writeTable("a1.csv a2.csv b1.csv _committed_1:{'added':['b2.csv'],'removed':[]}");
+    checkLocally(expandGlob(table, "a*")).assertSuccess();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          p-tid-2-a.csv p-tid-1-a.csv _committed_2:{'added':['p-tid-2-a.csv'],'removed':['p-tid-1-a.csv']}|_committed_2||1
+          p-tid-1-a.csv p-tid-1-b.csv _committed_1:{'added':['p-tid-1-a.csv'],'removed':[]}|p-tid-1-b.csv||1
+          p-tid-1-a.csv _started_1: _committed_1:{'added':['p-tid-1-a.csv'],'removed':[]}|_committed_1||1
+          a.csv _committed_1:{'added':['b.csv'],'removed':[]} _committed_2:{'added':[],'removed':['b.csv']}|_committed_2||1
+          a.csv b.csv _committed_1:{'added':[],'removed':['b.csv']}|_committed_1|a.csv b.csv|1
+          d=1/part-0.csv d=1/part-2.csv _SUCCESS:|_SUCCESS|     |2
+          d=1/part-0.csv d=1/part-2.csv _SUCCESS:|_SUCCESS|d=1  |2
+          d=1/part-0.csv d=1/part-2.csv _SUCCESS:|_SUCCESS|*/*  |2
+          part-0.csv part-1.csv part-2.csv       |part-1.csv|part-0.csv part-2.csv|2
+          """)
+  void readsATableWithAnEntryOnAnotherWorker(
+      String layout, String movedName, @Nullable String patterns, long expectedRowCount)
+      throws IOException {
+    assertThat(createSpreadSnapshot(layout, movedName, patterns).parseOutput().getLong("row_count"))
+        .isEqualTo(expectedRowCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "p-tid-1-a.csv _started_1:,_started_1,,uncommitted",
+    "a.csv p-tid-1-a.csv _started_1:,_started_1,a.csv p-tid-1-a.csv,uncommitted",
+    "a.csv _unknown.csv,_unknown.csv,,would be omitted",
+    "d=1/a.csv _temporary/0/b.csv,_temporary,d=1,_temporary",
+    "d=1/a.csv _temporary/0/b.csv,_temporary,*/*.csv,_temporary"
+  })
+  void refusesATableForAnEntryOnAnotherWorker(
+      String layout, String movedName, @Nullable String patterns, String message)
+      throws IOException {
+    createSpreadSnapshot(layout, movedName, patterns).assertFailure(2, message);
+  }
+
+  @Test
+  void refusesTheDeletionsOfAHiveTableAsRows() throws IOException {
+    readEverywhere(
+            writeTable("base_5/a delete_delta_6_6/a"),
+            "base_5 delete_delta_6_6",
+            "--expect-shards=2")
+        .forEach(result -> result.assertFailure(2, "deletions"));
+  }
+
   @Test
   void refusesAPartialCopyAmongCountedPaths() throws IOException {
     String names = "a.csv b.csv._COPYING_";
@@ -258,6 +334,24 @@ class FileSetTest {
     }
     minio.putDirectory(table, getRoot().resolve(table));
     return table;
+  }
+
+  private static CommandResult createSpreadSnapshot(
+      String layout, String movedName, @Nullable String patterns) throws IOException {
+    String table = writeTable(layout);
+    Files.move(
+        getRoot().resolve(table).resolve(movedName),
+        Files.createDirectories(directory.resolve("data/worker-1").resolve(table))
+            .resolve(movedName));
+    return createSnapshot(listPaths(table, patterns), "--expect-shards=any");
+  }
+
+  private static List<String> expandGlob(String table, String glob) throws IOException {
+    List<String> paths = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(getRoot().resolve(table), glob)) {
+      files.forEach(file -> paths.add(table + "/" + file.getFileName()));
+    }
+    return paths.stream().sorted().toList();
   }
 
   private static Path getRoot() {

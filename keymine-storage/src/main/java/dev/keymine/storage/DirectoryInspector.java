@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 final class DirectoryInspector {
   private static final String TEMPORARY_NAME = "_temporary";
   private static final String SUCCESS_NAME = "_SUCCESS";
-  private static final int MAX_CONCURRENT_DIRECTORIES = 16;
+  private static final int MAX_CONCURRENT_MARKERS = 16;
 
   /** Ignores the suffix of a compression. */
   private static final Pattern EXTENSION =
@@ -64,11 +64,10 @@ final class DirectoryInspector {
   private final TableOptions options;
   private final Set<String> patterns;
   private final List<SegmentGlob> globs = new ArrayList<>();
-  private final Set<String> extensions = new HashSet<>();
-  private final Set<String> obsoletePaths = new HashSet<>();
+  private final Set<String> markerPaths = new HashSet<>();
   private final Set<Finding> findings = new LinkedHashSet<>();
   private final Map<String, Collection<String>> namesByDirectory = new LinkedHashMap<>();
-  private final Map<String, Boolean> successByDirectory = new LinkedHashMap<>();
+  private final Set<String> jobDirectories = new HashSet<>();
 
   DirectoryInspector(
       FileStore store, Entries entries, List<String> patterns, TableOptions options) {
@@ -87,31 +86,34 @@ final class DirectoryInspector {
    * Returns the listing of the matches {@code paths}.
    *
    * @param directories where the patterns could have matched a file
+   * @param namedDirectories those in which a pattern names a file, here or on another worker
    */
-  FileListing inspectFiles(List<String> paths, Collection<String> directories) {
+  FileListing inspectFiles(
+      List<String> paths, Collection<String> directories, Set<String> namedDirectories) {
     Map<String, List<String>> pathsByDirectory = new LinkedHashMap<>();
-    directories.forEach(directory -> pathsByDirectory.put(directory, new ArrayList<>()));
+    Stream.concat(directories.stream(), namedDirectories.stream())
+        .forEach(directory -> pathsByDirectory.put(directory, new ArrayList<>()));
     for (String path : paths) {
       if (isMarker(path)) {
-        obsoletePaths.add(path);
+        markerPaths.add(path);
       } else {
         pathsByDirectory
             .computeIfAbsent(FilePaths.getDirectory(path), _ -> new ArrayList<>())
             .add(path);
-        extensions.add(parseExtension(FilePaths.getName(path)));
       }
     }
-    extensions.remove("");
     Set<String> globPatterns = new HashSet<>(patterns);
     paths.forEach(globPatterns::remove);
     globPatterns.forEach(pattern -> globs.add(new SegmentGlob(splitPath(pattern))));
 
     pathsByDirectory.keySet().removeIf(path -> PartitionDirectories.isExcluded(path, options));
     pathsByDirectory.keySet().forEach(path -> namesByDirectory.put(path, entries.listNames(path)));
-    pathsByDirectory.forEach(this::inspectDirectory);
-    applyCommits(pathsByDirectory);
+    pathsByDirectory.forEach((directory, files) ->
+        inspectDirectory(directory, files, namedDirectories.contains(directory)));
+    readJobMarkers(Set.copyOf(paths));
     return new FileListing(
-        paths.stream().filter(path -> !obsoletePaths.contains(path)).toList(),
+        new DatabricksCommits(findings)
+            .omitObsoletePaths(paths.stream().filter(path -> !markerPaths.contains(path)).toList()),
         List.copyOf(findings));
   }
 
@@ -126,20 +128,18 @@ final class DirectoryInspector {
             && entries.getSizeBytes(path) == 0);
   }
 
-  private void inspectDirectory(String directory, List<String> paths) {
+  private void inspectDirectory(String directory, List<String> paths, boolean isNamedDirectory) {
     int temporaryIndex = ("/" + directory).indexOf("/" + TEMPORARY_NAME + "/");
     if (temporaryIndex >= 0) {
       findings.add(
           new Finding(
               Kind.TEMPORARY_DIRECTORY, directory.substring(0, temporaryIndex) + TEMPORARY_NAME));
     }
-    if (inspectJobDirectory(directory)) {
-      findings.add(new Finding(Kind.COMMITTED_DIRECTORY, directory));
-    }
+    inspectJobDirectory(directory);
     if (options.partitionColumns() == null && !paths.isEmpty()) {
       inspectNullPartitions(paths.getFirst());
     }
-    boolean hasNamedFile = paths.stream().anyMatch(patterns::contains);
+    boolean hasNamedFile = isNamedDirectory || paths.stream().anyMatch(patterns::contains);
     for (String name : namesByDirectory.getOrDefault(directory, List.of())) {
       String path = directory + name;
       if (name.endsWith(FileListing.PARTIAL_COPY_SUFFIX)) {
@@ -150,10 +150,9 @@ final class DirectoryInspector {
           findings.add(new Finding(Kind.PARTIAL_COPY, path));
         }
       } else if (globs.stream().anyMatch(glob -> glob.matchesHiddenPrefix(splitPath(path)))) {
-        streamHiddenFiles(path)
-            .filter(this::isOmittedDataFile)
-            .findFirst()
-            .ifPresent(file -> findings.add(new Finding(Kind.OMITTED_FILE, file)));
+        reportHiddenFiles(Kind.OMITTED_FILE, streamHiddenFiles(path).filter(this::matchesPattern));
+      } else if (isNamedDirectory && name.startsWith(".")) {
+        reportHiddenFiles(Kind.HIDDEN_FILE, streamHiddenFiles(path));
       }
     }
   }
@@ -173,13 +172,12 @@ final class DirectoryInspector {
   }
 
   /**
-   * Reports the {@code _temporary} of a job that writes to {@code directory}, and returns whether
-   * it has a {@code _SUCCESS} or a streaming log. These lie above the partition directories.
+   * Reports the {@code _temporary}, {@code _SUCCESS} or streaming log of a job that writes to
+   * {@code directory}. These lie above the partition directories.
    */
-  private boolean inspectJobDirectory(String directory) {
-    Boolean knownResult = successByDirectory.get(directory);
-    if (knownResult != null) {
-      return knownResult;
+  private void inspectJobDirectory(String directory) {
+    if (!jobDirectories.add(directory)) {
+      return;
     }
     Collection<String> names = namesByDirectory.get(directory);
     if ((names == null || names.contains(TEMPORARY_NAME))
@@ -190,12 +188,13 @@ final class DirectoryInspector {
         names == null
             ? hasSuccessFile(directory)
             : names.contains(SUCCESS_NAME) || names.contains(StreamingSink.LOG.substring(1));
-    String path = directory.substring(0, Math.max(0, directory.length() - 1));
-    if (FilePaths.getName(path).indexOf('=') > 0) {
-      hasSuccess |= inspectJobDirectory(FilePaths.getDirectory(path));
+    if (hasSuccess) {
+      findings.add(new Finding(Kind.COMMITTED_DIRECTORY, directory));
     }
-    successByDirectory.put(directory, hasSuccess);
-    return hasSuccess;
+    String parent = PartitionDirectories.findPartitionParent(directory);
+    if (parent != null) {
+      inspectJobDirectory(parent);
+    }
   }
 
   /**
@@ -239,52 +238,38 @@ final class DirectoryInspector {
             .flatMap(name -> streamFiles(directory + "/" + name)));
   }
 
-  private boolean isOmittedDataFile(String path) {
-    if (!extensions.contains(parseExtension(FilePaths.getName(path))) || !matchesPattern(path)) {
-      return false;
-    }
-    return findFile(path).filter(file -> file.sizeBytes() > 0).isPresent()
-        && !entries.isListed(path);
+  /** Reports one file of each extension, since only another worker may have a shard with it. */
+  private void reportHiddenFiles(Kind kind, Stream<String> paths) {
+    Set<String> extensions = new HashSet<>(Set.of(""));
+    paths.forEach(path -> {
+      String extension = parseExtension(FilePaths.getName(path));
+      if (!extensions.contains(extension)
+          && findFile(path).filter(file -> file.sizeBytes() > 0).isPresent()
+          && !entries.isListed(path)) {
+        extensions.add(extension);
+        findings.add(new Finding(kind, path));
+      }
+    });
   }
 
-  private void applyCommits(Map<String, List<String>> pathsByDirectory) {
-    List<Map.Entry<String, Collection<String>>> directories =
-        namesByDirectory.entrySet().stream()
-            .filter(entry ->
-                entry.getValue().stream()
-                    .anyMatch(DatabricksCommits.MARKER_NAME.asMatchPredicate()))
-            .toList();
-    List<DatabricksCommits> commits =
+  private void readJobMarkers(Set<String> listedPaths) {
+    List<String> paths = new ArrayList<>();
+    namesByDirectory.forEach((directory, names) ->
+        names.stream()
+            .filter(DatabricksCommits.MARKER_NAME.asMatchPredicate())
+            .forEach(name -> paths.add(directory + name)));
+    for (List<Finding> marker :
         Futures.mapConcurrently(
-            directories,
-            MAX_CONCURRENT_DIRECTORIES,
-            entry -> new DatabricksCommits(store, entry.getKey(), entry.getValue()));
-    for (int i = 0; i < commits.size(); i++) {
-      String directory = directories.get(i).getKey();
-      applyCommits(commits.get(i), directory, pathsByDirectory.getOrDefault(directory, List.of()));
-    }
-  }
-
-  private void applyCommits(DatabricksCommits commits, String directory, List<String> paths) {
-    if (commits.hasCommit()) {
-      findings.add(new Finding(Kind.COMMITTED_DIRECTORY, directory));
-    }
-    for (String path : paths) {
-      String startMarker = commits.findUncommittedJob(FilePaths.getName(path));
-      if (commits.isObsolete(FilePaths.getName(path))) {
-        obsoletePaths.add(path);
-      } else if (startMarker != null) {
-        findings.add(new Finding(Kind.UNCOMMITTED_FILE, path, startMarker));
+            paths, MAX_CONCURRENT_MARKERS, path -> DatabricksCommits.readMarker(store, path))) {
+      findings.addAll(marker);
+      for (Finding file : marker) {
+        if (file.kind() == Kind.ADDED_FILE
+            && !listedPaths.contains(file.path())
+            && matchesPattern(file.path())) {
+          findings.add(new Finding(Kind.MISSING_FILE, file.path(), file.otherPath()));
+        }
       }
     }
-    Set<String> listedPaths = Set.copyOf(paths);
-    commits
-        .getCommitMarkersByName()
-        .forEach((name, commitMarker) -> {
-          if (!listedPaths.contains(directory + name) && matchesPattern(directory + name)) {
-            findings.add(new Finding(Kind.MISSING_FILE, directory + name, commitMarker));
-          }
-        });
   }
 
   private boolean matchesPattern(String path) {

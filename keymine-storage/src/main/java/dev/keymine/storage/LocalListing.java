@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class LocalListing implements DirectoryInspector.Entries {
       DataRoot.Expansion expansion = root.expandPattern(pattern);
       if (expansion.pathsByFile().isEmpty()) {
         unmatchedPatterns.add(pattern);
+        addTableDirectory(root.normalizePath(pattern));
       }
       directories.addAll(expansion.directories());
       for (List<String> paths : expansion.pathsByFile()) {
@@ -80,33 +82,63 @@ public final class LocalListing implements DirectoryInspector.Entries {
       NamedFiles.checkLocalFiles(root, paths);
       return new FileListing(paths, List.of());
     }
+    Set<String> namedDirectories = listNamedDirectories(paths);
     FileListing listing =
         new DirectoryInspector(new LocalStore(root), this, patterns, options)
-            .inspectFiles(paths, directories);
+            .inspectFiles(paths, directories, namedDirectories);
     aliasesByPath.keySet().retainAll(Set.copyOf(listing.paths()));
     TableDirectories.checkLocalFiles(root, aliasesByPath, options);
     findings.addAll(listing.findings());
-    if (isExpandedWildcard(listing.paths())) {
-      findings.add(new Finding(FileListing.Kind.EXPANDED_WILDCARD, listing.paths().getFirst()));
+    for (String path : listUnlistedPaths(namedDirectories)) {
+      findings.add(new Finding(FileListing.Kind.UNLISTED_FILE, path));
     }
     return new FileListing(listing.paths(), findings);
   }
 
-  /** Returns whether each of {@code paths} is named, and no file of their kind lies beside them. */
-  private boolean isExpandedWildcard(List<String> paths) {
-    if (paths.isEmpty() || !Set.copyOf(patterns).containsAll(paths)) {
-      return false;
+  /** A worker may have the markers above the partitions of {@code pattern}, and none of those. */
+  private void addTableDirectory(String pattern) {
+    int index = pattern.indexOf('=');
+    String prefix =
+        pattern.substring(0, index < 0 ? pattern.length() : index).split("[*?\\[{]", 2)[0];
+    if (!prefix.equals(pattern) && isDirectory(FilePaths.getDirectory(prefix))) {
+      directories.add(FilePaths.getDirectory(prefix));
     }
-    Set<String> listedPaths = Set.copyOf(paths);
-    String extension = DirectoryInspector.parseExtension(FilePaths.getName(paths.getFirst()));
-    return paths.stream()
+  }
+
+  /** Returns the directories of named files, if a shell may have expanded the patterns. */
+  private Set<String> listNamedDirectories(List<String> paths) {
+    if (patterns.size() == 1) {
+      return Set.of();
+    }
+    Set<String> names = patterns.stream().map(FilePaths::getName).collect(Collectors.toSet());
+    return Stream.concat(
+            paths.stream().filter(path -> names.contains(FilePaths.getName(path))),
+            unmatchedPatterns.stream()
+                .filter(pattern -> !GlobExpander.hasWildcard(pattern))
+                .map(root::normalizePath))
         .map(FilePaths::getDirectory)
         .distinct()
-        .flatMap(directory ->
-            readNames(directory, name -> !GlobExpander.isMetadata(name)).stream()
-                .filter(name -> DirectoryInspector.parseExtension(name).equals(extension))
-                .map(name -> directory + name))
-        .allMatch(listedPaths::contains);
+        .filter(this::isDirectory)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private Set<String> listUnlistedPaths(Set<String> namedDirectories) {
+    Set<String> listedPaths = new HashSet<>(patterns);
+    pathsByRealPath.values().forEach(listedPaths::addAll);
+    List<String> unlistedPaths =
+        namedDirectories.stream()
+            .flatMap(directory ->
+                readNames(directory, name -> !GlobExpander.isMetadata(name)).stream()
+                    .map(name -> directory + name))
+            .filter(path -> !listedPaths.contains(path))
+            .toList();
+    return unlistedPaths.isEmpty()
+        ? Set.of()
+        : new ShellWildcard(patterns, unlistedPaths).listDecisivePaths();
+  }
+
+  private boolean isDirectory(String directory) {
+    return new LocalStore(root).isDirectory(directory + ".");
   }
 
   /**

@@ -50,7 +50,8 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
         Set.copyOf(patterns).equals(files.keySet())
             ? new FileListing(matches, List.of())
             : new DirectoryInspector(grantedStore, entries, patterns, options)
-                .inspectFiles(matches, entries.getMatchedDirectories());
+                .inspectFiles(
+                    matches, entries.getMatchedDirectories(), /* namedDirectories= */ Set.of());
     List<String> paths = listing.paths();
     if (TableDirectories.namesOneFile(patterns, paths)) {
       new NamedFiles(store, grantedStore).checkFile(paths.getFirst(), paths.getFirst());

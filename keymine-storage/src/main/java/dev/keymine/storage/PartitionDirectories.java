@@ -2,6 +2,7 @@ package dev.keymine.storage;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.lake.PartitionFilter;
 import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.InputErrors;
@@ -65,8 +66,9 @@ public final class PartitionDirectories {
     for (TableColumn column : schema.columns()) {
       columns.put(column.name(), column);
     }
+    List<String> storedNames = ColumnNames.respellNames(names, schema.listNames());
     for (String name : names) {
-      TableColumn stored = columns.get(name);
+      TableColumn stored = columns.get(storedNames.get(names.indexOf(name)));
       if (stored == null) {
         columns.put(name, createColumn(name, paths, options.unionByName()));
       } else if (stored.origin() == Origin.SOME_FILES) {
@@ -127,6 +129,12 @@ public final class PartitionDirectories {
               : new String(unescapeText(directory), StandardCharsets.UTF_8));
     }
     return partition;
+  }
+
+  /** Returns the parent of {@code directory} if that is a partition. Both end with a slash. */
+  static @Nullable String findPartitionParent(String directory) {
+    String path = directory.substring(0, Math.max(0, directory.length() - 1));
+    return FilePaths.getName(path).indexOf('=') > 0 ? FilePaths.getDirectory(path) : null;
   }
 
   /** Returns whether {@code target} has all the {@code name=value} directories of {@code link}. */

@@ -5,6 +5,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.storage.s3.S3Path;
 import dev.keymine.storage.spi.CatalogTable;
 import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.FileSelection;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.TableOptions;
@@ -82,6 +83,16 @@ public record SnapshotDefinition(
 
   public boolean hasShardCount() {
     return expectedShardCount > 0;
+  }
+
+  public FileSelection toFileSelection() {
+    return new FileSelection(
+        patterns,
+        inputOptions.table(),
+        hasShardCount(),
+        expectedShardCount == ANY_SHARD_COUNT,
+        equalFiles != EqualFiles.REFUSE,
+        equalFiles == EqualFiles.DISTINCT);
   }
 
   private static void checkPaths(

@@ -5,7 +5,7 @@ import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.snapshot.FileSetRules;
+import dev.keymine.storage.FileSetRules;
 import dev.keymine.storage.LocalListing;
 import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.TableDirectories;
@@ -59,7 +59,7 @@ final class InputFiles {
       List<String> files = PartitionDirectories.filterPaths(listing.paths(), table);
       OptionChecks.require(
           !files.isEmpty(), String.join(", ", patterns) + " has no data file that --where selects");
-      FileSetRules.checkFiles(localTable, List.of(listing));
+      FileSetRules.checkFiles(localTable.toFileSelection(), List.of(listing));
       if (table.partitionColumns() == null) {
         // The manifest has absolute paths, and does not say which directories the user named.
         table = table.withPartitionColumns(PartitionDirectories.detectNames(patterns, files));

@@ -5,6 +5,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.Transport;
+import dev.keymine.storage.FileSetRules;
 import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.spi.CatalogTable;
 import dev.keymine.storage.spi.DeleteFile;
@@ -228,7 +229,7 @@ public final class SharedTable {
     if (plan.kind() == TableSource.Kind.FILES) {
       SnapshotFiles.checkNoVersion(definition);
       if (!plan.files().isEmpty()) {
-        FileSetRules.checkFiles(definition, List.of(plan.listing()));
+        FileSetRules.checkFiles(definition.toFileSelection(), List.of(plan.listing()));
       }
     } else if (definition.inputOptions().hasCsvOptions() || options.partitionColumns() != null) {
       throw new KeymineException(

@@ -3,7 +3,8 @@ package dev.keymine.engine.snapshot;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.PartitionDirectories;
+import dev.keymine.storage.FileSetRules;
+import dev.keymine.storage.spi.FileListing;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
@@ -31,15 +32,9 @@ final class SnapshotFiles {
   /** Returns the listed files that the definition's filter on partitions selects. */
   static Map<String, List<String>> groupPaths(
       Map<String, ListFiles.Result> listings, SnapshotDefinition definition) {
-    Map<String, List<String>> pathsByWorker = new LinkedHashMap<>();
-    listings.forEach((workerId, listing) -> {
-      List<String> paths =
-          PartitionDirectories.filterPaths(listing.paths(), definition.inputOptions().table());
-      if (!paths.isEmpty()) {
-        pathsByWorker.put(workerId, paths);
-      }
-    });
-    return pathsByWorker;
+    Map<String, FileListing> files = new LinkedHashMap<>();
+    listings.forEach((workerId, listing) -> files.put(workerId, listing.files()));
+    return FileSetRules.selectPaths(files, definition.inputOptions().table());
   }
 
   /** With a {@code coverage}, also requires a listing from each worker of the cluster. */
@@ -64,7 +59,8 @@ final class SnapshotFiles {
     long fileCount = pathsByWorker.values().stream().mapToLong(List::size).sum();
     InputErrors.checkFileCount(fileCount);
     FileSetRules.checkFiles(
-        definition, listings.values().stream().map(ListFiles.Result::files).toList());
+        definition.toFileSelection(),
+        listings.values().stream().map(ListFiles.Result::files).toList());
     if (coverage != null) {
       TableCoverage.checkClusterSize(coverage.declaredWorkerCount(), listings.size());
     }

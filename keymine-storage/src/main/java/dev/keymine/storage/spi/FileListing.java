@@ -16,18 +16,24 @@ public record FileListing(List<String> paths, List<Finding> findings) {
   public enum Kind {
     /** A directory, with a final slash, whose job has written {@code _SUCCESS} or a log. */
     COMMITTED_DIRECTORY,
-    /** The named files are all that a wildcard would match, so a shell may have expanded one. */
-    EXPANDED_WILDCARD,
+    /** A file beside named ones that no pattern matches, so no wildcard of a shell did either. */
+    UNLISTED_FILE,
     /** The {@code _temporary} directory of a Hadoop job. */
     TEMPORARY_DIRECTORY,
     /** A file that {@code hdfs dfs -put} or {@code -get} has not finished. */
     PARTIAL_COPY,
-    /** A file of a Databricks job that has no commit. */
-    UNCOMMITTED_FILE,
-    /** A file that a Databricks commit lists, and that the listing lacks. */
+    /** The {@code _started_ID} or {@code _committed_ID} of a Databricks job. */
+    JOB_MARKER,
+    /** A file that a Databricks commit adds. */
+    ADDED_FILE,
+    /** A file that a Databricks commit removes. */
+    REMOVED_FILE,
+    /** An added file that a glob or a directory would match, and that the listing lacks. */
     MISSING_FILE,
-    /** A data file that the patterns omit only because a name starts with {@code _} or a dot. */
+    /** A file that the patterns omit only because a name starts with {@code _} or a dot. */
     OMITTED_FILE,
+    /** A file beside named ones whose name starts with a dot, which a shell's wildcard omits. */
+    HIDDEN_FILE,
     /**
      * A file below {@code name=NULL}, by a writer that uses that name for NULL and for the text.
      */

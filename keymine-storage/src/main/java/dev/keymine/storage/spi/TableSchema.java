@@ -206,6 +206,14 @@ public record TableSchema(
             .noneMatch(column -> column.name().equals(name) && !isStructPlaceholder(column));
   }
 
+  /** Like {@link #isStruct}, also if other files store a column {@code name}. */
+  public boolean isStructInAnyFile(String name) {
+    return hasStructFields(name)
+        && columns.stream()
+            .noneMatch(column ->
+                column.name().equals(name) && column.origin() != TableColumn.Origin.SOME_FILES);
+  }
+
   public List<String> listNames() {
     return columns.stream().map(TableColumn::name).toList();
   }

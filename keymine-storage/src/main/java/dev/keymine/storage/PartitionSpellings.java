@@ -1,7 +1,6 @@
-package dev.keymine.engine.snapshot;
+package dev.keymine.storage;
 
-import dev.keymine.api.snapshot.SnapshotDefinition;
-import dev.keymine.storage.PartitionDirectories;
+import dev.keymine.storage.spi.FileSelection;
 import dev.keymine.storage.spi.InputErrors;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -53,11 +52,11 @@ final class PartitionSpellings {
 
   /**
    * Throws {@code INVALID_INPUT} if a directory of {@code selectedPaths} has another spelling in
-   * {@code unfilteredPaths}, unless {@code definition} names the partition columns.
+   * {@code unfilteredPaths}, unless {@code selection} names the partition columns.
    */
   static void checkSpellings(
-      SnapshotDefinition definition, List<String> selectedPaths, List<String> unfilteredPaths) {
-    if (definition.inputOptions().table().partitionColumns() != null) {
+      FileSelection selection, List<String> selectedPaths, List<String> unfilteredPaths) {
+    if (selection.options().partitionColumns() != null) {
       return;
     }
     Set<String> selectedDirectories = listDirectories(selectedPaths);
@@ -94,7 +93,7 @@ final class PartitionSpellings {
                       String.join(
                           ",",
                           PartitionDirectories.detectNames(
-                              definition.patterns(), unfilteredPaths))));
+                              selection.patterns(), unfilteredPaths))));
         }
       }
     }

@@ -1,11 +1,11 @@
-package dev.keymine.engine.snapshot;
+package dev.keymine.storage;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.storage.spi.FileListing;
-import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.FileSelection;
+import dev.keymine.storage.spi.TableOptions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +62,11 @@ class FileSetRulesTest {
       strings = {
         "a.csv a.csv.1",
         "a.csv a.csv-20270101",
-        "part-1 part-1-a",
+        "data-1 data-1-2 data-10",
+        "000000_0 000000_0_copy_1 000000_0_copy_2",
+        "000000_0.gz 000000_0_copy_1.gz",
+        "a.csv 2027_a.csv ba.csv",
+        "p-0.c000.snappy.parquet p-0.c001.snappy.parquet",
         "a.csv a_2.csv",
         "a.csv b_old.csv"
       })
@@ -70,10 +74,33 @@ class FileSetRulesTest {
     assertThatCode(() -> checkNames(names)).doesNotThrowAnyException();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {
+        "part-00000,part-00000.bak", "000000_0,000000_0~", "000000_0,000000_0_copy_1.bak",
+            "a.csv,a_backup_20260101.csv", "a.csv,a_copy_1.csv",
+        "a.csv,Kopie von a.csv", "a.csv,`#a.csv#`", "a.csv,a (1).csv", "a.csv,old-a.csv.gz",
+            "a.csv.gz,a_v2.csv.gz"
+      })
+  void refusesANameWithAddedText(String original, String copy) {
+    assertThatThrownBy(() -> checkPaths(List.of(original, copy)))
+        .hasMessageContaining(copy + ": the name suggests a copy of " + original);
+  }
+
   private static void checkNames(String names) {
-    List<String> paths = List.of(names.split(" ", -1));
+    checkPaths(List.of(names.split(" ", -1)));
+  }
+
+  private static void checkPaths(List<String> paths) {
     FileSetRules.checkFiles(
-        SnapshotDefinition.ofPatterns("a", List.of("t"), InputOptions.DEFAULT),
+        new FileSelection(
+            List.of("t"),
+            TableOptions.DEFAULT,
+            /* hasShardCount= */ false,
+            /* acceptsAnyCount= */ true,
+            /* acceptsEqualFiles= */ false,
+            /* hasDistinctEqualFiles= */ false),
         List.of(new FileListing(paths, List.of())));
   }
 }

@@ -1,7 +1,5 @@
-package dev.keymine.engine.snapshot;
+package dev.keymine.storage;
 
-import dev.keymine.storage.FilePaths;
-import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.file.GlobExpander;
 import dev.keymine.storage.file.SegmentGlob;
 import dev.keymine.storage.spi.InputErrors;
@@ -17,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -74,10 +73,13 @@ final class NumberedFiles {
 
   private final Set<String> distinctPaths;
   private final List<SegmentGlob> globs;
+  private final Predicate<String> matchesShellWildcard;
 
   /** {@code lastSegments} are those of the patterns. */
-  NumberedFiles(Set<String> lastSegments, Set<String> distinctPaths) {
+  NumberedFiles(
+      Set<String> lastSegments, Set<String> distinctPaths, Predicate<String> matchesShellWildcard) {
     this.distinctPaths = distinctPaths;
+    this.matchesShellWildcard = matchesShellWildcard;
     globs = listNameGlobs(lastSegments, distinctPaths);
   }
 
@@ -118,12 +120,12 @@ final class NumberedFiles {
    * Throws {@code INVALID_INPUT} if fewer directories have some {@code part-N} than have a lower
    * and a higher number. A job that has committed may have had empty tasks.
    */
-  void checkPartNumbers(Set<String> committedDirectories) {
+  void checkPartNumbers(Predicate<String> isCommittedDirectory) {
     Map<NumberedSet, List<NumberedName>> namesBySet = new LinkedHashMap<>();
     for (String path : distinctPaths) {
       Matcher name = PART_NAME.matcher(FilePaths.getName(path));
       if (name.matches()
-          && !committedDirectories.contains(FilePaths.getDirectory(path))
+          && !isCommittedDirectory.test(FilePaths.getDirectory(path))
           && !SPARK_PARTITION_SUFFIX.matcher(name.group(3)).matches()
           && !NUMBERED_NAME.matcher(name.group()).matches()) {
         namesBySet
@@ -155,7 +157,7 @@ final class NumberedFiles {
     for (int i = 0; i < counts.length; i++) {
       if (counts[i] < Math.min(earlierMaximum, laterMaxima[i])) {
         String stem = formatStem(set, example.digitCount(), firstIndex + i);
-        if (matchesPattern(stem + example.suffix())) {
+        if (matchesPattern(example.directory(), stem + example.suffix())) {
           throw InputErrors.createInvalidInput(
               example.directory() + stem + "*",
               "the file is missing: there is a gap in the numbers, and no _SUCCESS; restore it, or pass --expect-shards N if the load wrote no such file");
@@ -176,8 +178,9 @@ final class NumberedFiles {
         + set.sizeText();
   }
 
-  private boolean matchesPattern(String name) {
-    return globs.stream().anyMatch(glob -> glob.matchesPath(List.of(name)));
+  private boolean matchesPattern(String directory, String name) {
+    return matchesShellWildcard.test(directory + name)
+        || globs.stream().anyMatch(glob -> glob.matchesPath(List.of(name)));
   }
 
   /** Returns whether the number after {@code of} can be the size of {@code set}. */
@@ -217,7 +220,8 @@ final class NumberedFiles {
       String stem = formatStem(set, digitCount, index);
       for (Map.Entry<String, IndexCounts> entry : countsBySuffix.entrySet()) {
         String name = stem + entry.getKey();
-        if (entry.getValue().isMissing(index) && matchesPattern(name)) {
+        if (entry.getValue().isMissing(index)
+            && matchesPattern(names.getFirst().directory(), name)) {
           return countsBySuffix.size() == 1 ? name : stem + "*";
         }
       }
