@@ -8,7 +8,7 @@ The change was to keep the behaviour.
 
 ## Result
 
-Counted in `keymine-engine/src/main`, at 966a3185 and after the change:
+Counted in `keymine-engine/src/main`, at 966a3185 and after the first of two steps:
 
 | | Before | After | What remains |
 |---|---|---|---|
@@ -50,13 +50,52 @@ These differences from 0.4.0 are deliberate:
 |---|---|
 | Exclude the peer of every failure in `WorkerClient` | Not built. A pull would then exclude the sender, which still has to serve its rows, instead of the reducer |
 | Always encode the whole `Failure` | Not kept. A node of another build could not read the refusal that tells it to upgrade. The peer and the shard follow the message, and only if they are set |
-| One algorithm for all shard selectors | Not built. They balance different things: rows along chains of replicas, bytes of shared files, cached columns, measured speed. Any merge moves shards, which is a change of behaviour to be measured with the new exchange |
+| One algorithm for all shard selectors | Rejected at first, because they seemed to balance different things. The second step built it for all but `SenderBalancer` |
 | `ValueShuffle` as the `SplitSource` of a join | Built first, and replaced by `FileLocator`: rule jobs and the search for foreign keys also open sessions on files |
-| Membership changes pushed by the host | Not built. The listener compares the registry's view at an interval, which also shows unresponsive workers, and needs nothing from the hosts of a driver |
+| Membership changes pushed by the host | Not built. A listener can compare the registry's view at an interval, which also shows unresponsive workers, and needs nothing from the hosts of a driver |
 | Explicit services in every class | Stopped at two. Most of the other classes create a `Shuffler`, so they would pass on nearly all services. One exchange interface will replace those |
 
-`addMembershipListener`, `getMemoryBudgets` and `listReplicas` have tests, but no caller until the new exchange.
+`addMembershipListener`, `getMemoryBudgets` and `listReplicas` were written for the new exchange. They had no caller, and the second step deleted them; commit 5446b707 has them.
 
 ## Check
 
 `bin/benchmark planted-1m --workers 3 --generate=--heavy-share=0.3 -- --reducers 3` gave the checksum of 0.4.0. One run of each on four cores of a loaded machine took 9.85 s against 9.64 s, which is too few runs to show a difference.
+
+## Second step: delete what exists twice
+
+The engine and the kernel had 59,295 lines in `src/main`, against 58,652 at 966a3185. They now have 58,271, with 11 from other changes.
+
+| Change | Lines |
+|---|---|
+| One snapshot pipeline; one `SplitAssigner`; methods without a caller | -190 |
+| Cache trailers and baseline pages through the message codec; scratch files throw coded failures; three timer loops on `PeriodicTask`; `PackedKeys` | -515 |
+| One each of: tuple index, per-thread states, lookup of a worker's copy, acknowledgement of a request. Constructors that only tests called, and 18 getters within a package | -330 |
+
+Shared helpers added 110 lines to other modules: `StoredCodec`, `RequestRouter.registerAction`, `Compute.runWithStates` and `Shard.getFileOn`.
+
+**The estimate of 400 lines for the snapshot pipelines was wrong.** They shared schema inference, the scan and the last steps, which are now written once. Most of their
+lines are checks that apply to only one kind of table: replicas and coverage for local files, and versions, ranges and recorded row counts for shared ones. Their two verifications stay for that reason.
+
+**The largest repeat was no textual one.** A token-based search with normalized identifiers found four repeats of over five lines, and a search of the bytecode for unused members
+found about ten. But three cache files and three kinds of baseline page each had a hand-written format, beside a codec that derives one from any record. `CacheLock` discards the cache of
+another build, so the new formats need no migration. `StoredCodec` does not suit what users store.
+
+### Split assignment
+
+`SplitAssigner` replaces `WorkerLoads`, `ShardAssignment` and the selection in `FileLocator`. Callers give a split's candidates and its weight, in rows or bytes. The encoding and the first scan of
+shared files choose as before. Readers of files now start on a shard's first replica and move for balance, as the encoding does; before, they took the least loaded replica in shard order.
+`SenderBalancer` stays inside `SplitPlacement`: it moves single segments by measured speed, with a tolerance that keeps them in place.
+
+### Not merged
+
+| Pair | Reason |
+|---|---|
+| The two broadcasts | One pushes a task down a tree, and the other lets workers pull a cover and join one by one. The new exchange replaces the first |
+| `WorkerCalls` and `WorkerClient` | Both use `WorkerRegistry`. What remains of the first is the wording and the codes of a failed scan |
+| The loops over copies in `RowReader` and `SnapshotBuilder` | An unreadable copy is skipped in a job, but is bad input during a scan |
+| The sorters and most hash tables | They are hot, and each is specialized to its layout |
+| Services instead of `ClusterSession` | Of 57 files, nearly all pass the session on to a shuffle. Only `LegacyDeltaSchemas` became shorter without it |
+
+### Kernels in the property tests
+
+A worker loads the vector kernel only after about a CPU second of search, which small tables never reach. `EngineScenario` now gives it to every second worker, if the processor supports it.

@@ -1,7 +1,12 @@
 package dev.keymine.common;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -59,6 +64,21 @@ public interface Compute {
     runAll(
         Math.ceilDiv(count, sliceSize),
         slice -> task.run(slice * sliceSize, (int) Math.min((slice + 1L) * sliceSize, count)));
+  }
+
+  /**
+   * As {@link #runAll}, but gives each task a state that no running task has. Returns the states.
+   */
+  default <S> List<S> runWithStates(int count, Supplier<S> createState, ObjIntConsumer<S> task) {
+    Queue<S> idleStates = new ConcurrentLinkedQueue<>();
+    runAll(
+        count,
+        index -> {
+          S state = Objects.requireNonNullElseGet(idleStates.poll(), createState);
+          task.accept(state, index);
+          idleStates.add(state);
+        });
+    return List.copyOf(idleStates);
   }
 
   /** Runs one task and waits for its result. */

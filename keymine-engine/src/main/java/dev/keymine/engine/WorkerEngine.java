@@ -31,7 +31,6 @@ import dev.keymine.engine.search.witness.worker.WitnessOperators;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.snapshot.SnapshotOperators;
 import dev.keymine.kernel.region.KernelSelector;
-import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.file.DataRoot;
@@ -102,11 +101,11 @@ public final class WorkerEngine implements AutoCloseable {
     new JoinOperators(context).registerHandlers(router);
     new ResultOperators(context).registerHandlers(router);
     CompactSets.registerHandler(router, context);
-    router.register(DropSnapshot.class, this::dropSnapshot);
+    router.registerAction(DropSnapshot.class, this::dropSnapshot);
     checkpoints.registerHandlers(router);
     router.register(ReadUsage.class, this::readUsage);
-    router.register(RenewLease.class, this::renewLease);
-    router.register(FinishJob.class, this::finishJob);
+    router.registerAction(RenewLease.class, this::renewLease);
+    router.registerAction(FinishJob.class, this::finishJob);
   }
 
   public WorkerContext getContext() {
@@ -143,9 +142,9 @@ public final class WorkerEngine implements AutoCloseable {
     context.computePool().close();
   }
 
-  private Acknowledgement dropSnapshot(DropSnapshot request) {
+  private void dropSnapshot(DropSnapshot request) {
     baselines.dropSnapshot(request.snapshotId());
-    return encodings.dropSnapshot(request);
+    encodings.dropSnapshot(request);
   }
 
   private ReadUsage.Reply readUsage(ReadUsage request) {
@@ -155,16 +154,14 @@ public final class WorkerEngine implements AutoCloseable {
     return new ReadUsage.Reply(PROCESS_ID, cpuNanos, context.memory().takePeakBytes());
   }
 
-  private Acknowledgement renewLease(RenewLease request) {
+  private void renewLease(RenewLease request) {
     context.jobs().admitJob(request.tag());
-    return Acknowledgement.INSTANCE;
   }
 
-  private Acknowledgement finishJob(FinishJob request) {
+  private void finishJob(FinishJob request) {
     context.jobs().finishJob(request.tag());
     if (request.removeCheckpoint()) {
       checkpoints.remove(request.tag().jobId());
     }
-    return Acknowledgement.INSTANCE;
   }
 }

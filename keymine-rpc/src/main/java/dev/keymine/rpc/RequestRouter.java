@@ -23,6 +23,17 @@ public final class RequestRouter {
     handlers.put(type, request -> handler.apply(type.cast(request)));
   }
 
+  /** As {@link #register}, for a request that is acknowledged once {@code action} has returned. */
+  public <Q extends Request<Acknowledgement>> void registerAction(
+      Class<Q> type, Consumer<Q> action) {
+    register(
+        type,
+        request -> {
+          action.accept(request);
+          return Acknowledgement.INSTANCE;
+        });
+  }
+
   public Set<Class<?>> getRequestTypes() {
     return Collections.unmodifiableSet(handlers.keySet());
   }

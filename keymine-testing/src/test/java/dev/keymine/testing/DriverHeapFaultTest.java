@@ -11,6 +11,8 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.search.DiscoveryJob;
+import dev.keymine.kernel.region.KernelSelector;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.reference.ReferenceProfiler;
@@ -147,7 +149,10 @@ class DriverHeapFaultTest {
             worker.dataRoot(),
             pool,
             worker.memory(),
-            worker.jobs()),
+            worker.jobs(),
+            new SharedDisk(worker.config().cacheDirectory()),
+            () -> {},
+            new KernelSelector()),
         new JobSpecification(
             FaultyCluster.createTag("job", 1),
             snapshot,

@@ -54,13 +54,7 @@ public final class JobStatisticsCollector {
   private long phaseStartBytes;
 
   @GuardedBy("this")
-  private List<String> unreachableShards = List.of();
-
-  @GuardedBy("this")
-  private boolean heldForFiles;
-
-  @GuardedBy("this")
-  private List<String> holdCauses = List.of();
+  private Hold hold = new Hold(List.of(), /* lacksFiles= */ false, List.of());
 
   @GuardedBy("this")
   private SearchProgress search = new SearchProgress(0, 0, -1, new ItemCounts(0, 0), -1);
@@ -70,6 +64,8 @@ public final class JobStatisticsCollector {
 
   @GuardedBy("this")
   private @Nullable String noReuseReason;
+
+  private record Hold(List<String> shardIds, boolean lacksFiles, List<String> causes) {}
 
   public record SearchProgress(
       int finishedPivotCount,
@@ -122,7 +118,7 @@ public final class JobStatisticsCollector {
   }
 
   public synchronized List<String> getUnreachableShards() {
-    return unreachableShards;
+    return hold.shardIds;
   }
 
   void clearUnreachableShards() {
@@ -132,12 +128,9 @@ public final class JobStatisticsCollector {
   /** {@code lacksFiles} is {@link JobProgress#heldForFiles}. */
   synchronized void setUnreachableShards(
       List<String> shardIds, boolean lacksFiles, List<String> causes) {
-    if (!shardIds.equals(unreachableShards)
-        || lacksFiles != heldForFiles
-        || !causes.equals(holdCauses)) {
-      unreachableShards = shardIds;
-      heldForFiles = lacksFiles;
-      holdCauses = causes;
+    Hold next = new Hold(shardIds, lacksFiles, causes);
+    if (!next.equals(hold)) {
+      hold = next;
       reportProgress();
     }
   }
@@ -211,9 +204,9 @@ public final class JobStatisticsCollector {
       listener.reportProgress(
           new JobProgress(
               phase,
-              unreachableShards,
-              heldForFiles,
-              holdCauses,
+              hold.shardIds,
+              hold.lacksFiles,
+              hold.causes,
               search.finishedPivotCount,
               search.pivotCount,
               search.checkedLevel,

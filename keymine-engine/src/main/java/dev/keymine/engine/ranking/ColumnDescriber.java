@@ -8,9 +8,7 @@ import dev.keymine.lattice.ColumnShape;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.parquet.StructFields;
 import dev.keymine.storage.spi.RowBatch;
-import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
-import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableColumn;
@@ -39,7 +37,7 @@ public final class ColumnDescriber {
   }
 
   private DescribeColumns.Reply describeColumns(DescribeColumns request) {
-    ShardFile file = findFile(request.shard());
+    ShardFile file = request.shard().getFileOn(context.config().workerId());
     return new DescribeColumns.Reply(
         new ShardPass(file, request.schema(), request.shard().checksum())
             .readStart(context.getStorage(), SIZING, reader -> readShapes(request, file, reader)));
@@ -73,15 +71,6 @@ public final class ColumnDescriber {
       compute.runAll(1, _ -> current.parse(rows::addBatch));
     }
     return rows;
-  }
-
-  private ShardFile findFile(Shard shard) {
-    ShardLocation location =
-        shard.locations().stream()
-            .filter(each -> each.workerId().equals(context.config().workerId()))
-            .findFirst()
-            .orElse(shard.locations().getFirst());
-    return shard.getFileAt(location.path());
   }
 
   /** The values of the first {@link #ROW_COUNT} rows that are not NULL. */

@@ -14,7 +14,6 @@ import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.SetMatrix;
-import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import java.util.stream.Stream;
 
@@ -33,13 +32,13 @@ public final class ResultOperators {
     router.register(LoadCover.class, this::loadCover);
     router.register(FetchSets.class, this::readSets);
     router.register(EnumerateRegion.class, this::enumerateRegion);
-    router.register(ReleaseCover.class, this::releaseCover);
+    router.registerAction(ReleaseCover.class, this::releaseCover);
   }
 
   private LoadCover.Reply loadCover(LoadCover request) {
     CoverHeader header = request.header();
     // A copy from before a lost reply would take the memory of the new one.
-    var _ = releaseCover(new ReleaseCover(request.tag(), header.coverId()));
+    releaseCover(new ReleaseCover(request.tag(), header.coverId()));
     MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()));
     memory.reserve(
         LoadedCover.estimateBytes(
@@ -91,9 +90,8 @@ public final class ResultOperators {
     return getCover(request.tag(), request.coverId()).enumerateRegion(request);
   }
 
-  private Acknowledgement releaseCover(ReleaseCover request) {
+  private void releaseCover(ReleaseCover request) {
     context.jobs().releaseIf(request.tag(), LoadedCover.createKey(request.coverId())::equals);
-    return Acknowledgement.INSTANCE;
   }
 
   private LoadedCover getCover(JobTag tag, long coverId) {

@@ -25,25 +25,6 @@ public record WorkerContext(
     SharedDisk disk,
     Runnable diskProbe,
     KernelSelector kernels) {
-  /** Creates the context of a worker whose disk is that of its cache directory. */
-  public WorkerContext(
-      EngineConfig config,
-      Transport transport,
-      DataRoot dataRoot,
-      ComputePool computePool,
-      MemoryPool memory,
-      JobRegistry jobs) {
-    this(
-        config,
-        transport,
-        dataRoot,
-        computePool,
-        memory,
-        jobs,
-        new SharedDisk(config.cacheDirectory()),
-        () -> {},
-        new KernelSelector());
-  }
 
   public Storage getStorage() {
     return new Storage(dataRoot, disk, /* s3Endpoint= */ null, /* scope= */ null);

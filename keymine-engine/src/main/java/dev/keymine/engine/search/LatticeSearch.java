@@ -293,9 +293,12 @@ final class LatticeSearch implements AutoCloseable {
                   nextLevel, "all levels do not fit the " + (allLevelsTooLarge ? "memory" : "time"))
               : planner.planPass(getCheckedLevel(), work);
       if (timeoutNanos == 0 || pass.level() == planner.getLevelBound(nextLevel)) {
-        runPass(pass, regions);
+        searchPass(pass, regions);
       } else {
         runWithinTimeout(pass, regions);
+      }
+      if (searchState.finished.level() >= pass.level()) {
+        storeLevels(pass.level());
       }
     }
   }
@@ -314,7 +317,6 @@ final class LatticeSearch implements AutoCloseable {
         searchPass(pass, regions);
       }
     }
-    storeIfFinished(pass);
   }
 
   private RegionSearch createRegionSearch(SearchState searchState, RowSample sample) {
@@ -338,17 +340,6 @@ final class LatticeSearch implements AutoCloseable {
         new JobOutcome(
             PartialReason.INTERRUPTED, List.of(), getResult(), session.statistics.getStatistics()));
     session.log.logDetail(() -> "reported level=" + reportedLevel);
-  }
-
-  private void runPass(SearchPlanner.Pass pass, RegionSearch regions) {
-    searchPass(pass, regions);
-    storeIfFinished(pass);
-  }
-
-  private void storeIfFinished(SearchPlanner.Pass pass) {
-    if (Objects.requireNonNull(state).finished.level() >= pass.level()) {
-      storeLevels(pass.level());
-    }
   }
 
   private void searchPass(SearchPlanner.Pass pass, RegionSearch regions) {

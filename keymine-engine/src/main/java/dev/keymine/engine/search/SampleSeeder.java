@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 
 /**
  * Orders the columns by their selectivity in the sample, and takes the first agree sets from it.
@@ -88,16 +87,8 @@ final class SampleSeeder {
     int[] digestColumnIndexes =
         Objects.requireNonNullElse(state.findDigestColumnIndexes(), new int[0]);
     Witnesses.Builder witnesses = new Witnesses.Builder(state.universe.words().length);
-    Consumer<Witnesses> addPairs =
-        pairs -> {
-          for (int i = 0; i < pairs.size(); i++) {
-            long[] agreeSet = ColumnSet.read(pairs.agreeSets(), i).words();
-            if (agreeSets.add(agreeSet)) {
-              witnesses.addWitness(agreeSet, pairs.firstDigests()[i], pairs.secondDigests()[i]);
-            }
-          }
-        };
-    addPairs.accept(sample.compareAdjacentRows(columnIndexes, digestColumnIndexes));
+    witnesses.addAll(
+        sample.compareAdjacentRows(columnIndexes, digestColumnIndexes), agreeSets::add);
     session.compute.runAll(
         classes.size(),
         bit -> {
@@ -112,9 +103,10 @@ final class SampleSeeder {
                     : frequencies[classes.get(bit)[0]].previousRows()[row];
             pairCount += secondRows[pairCount] < 0 ? 0 : 1;
           }
-          addPairs.accept(
+          Witnesses pairs =
               sample.compareRows(
-                  columnIndexes, digestColumnIndexes, firstRows, secondRows, pairCount));
+                  columnIndexes, digestColumnIndexes, firstRows, secondRows, pairCount);
+          witnesses.addAll(pairs, agreeSets::add);
         });
     state.recordWitnesses(witnesses.build());
     state.addAgreeSets(agreeSets.toArrays());

@@ -35,7 +35,7 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
   private static final int MAX_SPLIT_BYTES = 2 << 20;
 
   /** Receives a batch, its first row's index, and the count of layout rows in earlier splits. */
-  interface BatchConsumer {
+  public interface BatchConsumer {
     void acceptBatch(RowBatch batch, long firstRowIndex, long skippedRowCount);
   }
 
@@ -46,15 +46,7 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
    * @throws KeymineException {@code SHARD_UNAVAILABLE} if the file has changed
    */
   public void readBatches(
-      Storage storage, Compute compute, long endRowIndex, ObjLongConsumer<RowBatch> consumer) {
-    readBatches(
-        storage,
-        compute,
-        endRowIndex,
-        (batch, firstRowIndex, _) -> consumer.accept(batch, firstRowIndex));
-  }
-
-  void readBatches(Storage storage, Compute compute, long endRowIndex, BatchConsumer consumer) {
+      Storage storage, Compute compute, long endRowIndex, BatchConsumer consumer) {
     long rowCount = 0;
     long skippedRowCount = 0;
     SplitSizing sizing = new SplitSizing(compute.getThreadCount(), MAX_SPLIT_BYTES);

@@ -4,7 +4,6 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.NamedFiles;
 import dev.keymine.storage.PartitionDirectories;
@@ -41,7 +40,7 @@ public final class SnapshotOperators {
     router.register(
         ListFiles.class,
         request -> request.listUnder(context.getStorage().withScope(request.scope()).dataRoot()));
-    router.register(VerifyFiles.class, this::checkFiles);
+    router.registerAction(VerifyFiles.class, this::checkFiles);
     router.register(ComputeChecksum.class, this::computeChecksum);
     router.register(
         FindTable.class,
@@ -56,13 +55,13 @@ public final class SnapshotOperators {
             new FindVersion.Result(
                 getSource(context.getStorage(), request.patterns()).findCurrentMetadata()));
     router.register(DivideFiles.class, this::divideFiles);
-    router.register(VerifyRanges.class, request -> request.verifyFiles(context.getStorage()));
+    router.registerAction(VerifyRanges.class, request -> request.verifyFiles(context.getStorage()));
     router.register(InferSchema.class, this::inferSchema);
     router.register(ReadRow.class, this::readRow);
     router.register(CountSkippedRows.class, this::countSkippedRows);
   }
 
-  private Acknowledgement checkFiles(VerifyFiles request) {
+  private void checkFiles(VerifyFiles request) {
     DataRoot dataRoot = context.getStorage().withScope(request.scope()).dataRoot();
     Map<Map.Entry<Path, Set<String>>, String> pathsByFile = new HashMap<>();
     for (String path : request.paths()) {
@@ -78,7 +77,6 @@ public final class SnapshotOperators {
       }
     }
     NamedFiles.checkLocalFiles(dataRoot, request.paths());
-    return Acknowledgement.INSTANCE;
   }
 
   private ComputeChecksum.Result computeChecksum(ComputeChecksum request) {

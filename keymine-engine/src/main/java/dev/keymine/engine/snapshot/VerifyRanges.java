@@ -24,9 +24,8 @@ public record VerifyRanges(List<List<Shard>> rangesByFile, TableSchema schema)
   /** Applies to the files of a request, and to the ranges of each. */
   private static final int MAX_CONCURRENT_COUNT = 4;
 
-  Acknowledgement verifyFiles(Storage storage) {
+  void verifyFiles(Storage storage) {
     Futures.runForEach(rangesByFile, MAX_CONCURRENT_COUNT, ranges -> verifyFile(storage, ranges));
-    return Acknowledgement.INSTANCE;
   }
 
   private void verifyFile(Storage storage, List<Shard> ranges) {

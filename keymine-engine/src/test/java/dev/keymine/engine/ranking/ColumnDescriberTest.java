@@ -11,7 +11,9 @@ import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.snapshot.DescribeColumns;
+import dev.keymine.kernel.region.KernelSelector;
 import dev.keymine.lattice.ColumnShape;
+import dev.keymine.report.query.Expansion;
 import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.ShardChecksums;
@@ -19,6 +21,7 @@ import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.file.LocalFile;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
@@ -51,7 +54,10 @@ class ColumnDescriberTest {
               root,
               computePool,
               new MemoryPool(1 << 20),
-              new JobRegistry());
+              new JobRegistry(),
+              new SharedDisk(directory.resolve("cache")),
+              () -> {},
+              new KernelSelector());
       root.compute().complete(context.getCompute(TAG));
       RequestRouter router = new RequestRouter();
       new ColumnDescriber(context).registerHandlers(router);

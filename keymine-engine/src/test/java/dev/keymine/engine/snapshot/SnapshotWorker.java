@@ -7,12 +7,14 @@ import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.kernel.region.KernelSelector;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import java.nio.file.Path;
@@ -36,7 +38,15 @@ final class SnapshotWorker {
     RequestRouter router = new RequestRouter();
     WorkerContext context =
         new WorkerContext(
-            config, transport, root, computePool, new MemoryPool(1 << 20), new JobRegistry());
+            config,
+            transport,
+            root,
+            computePool,
+            new MemoryPool(1 << 20),
+            new JobRegistry(),
+            new SharedDisk(config.cacheDirectory()),
+            () -> {},
+            new KernelSelector());
     new SnapshotOperators(context).registerHandlers(router);
     new ColumnDescriber(context).registerHandlers(router);
     router.register(

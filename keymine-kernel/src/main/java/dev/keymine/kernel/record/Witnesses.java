@@ -2,8 +2,10 @@ package dev.keymine.kernel.record;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.Hashes;
+import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.SetList;
 import java.util.Arrays;
+import java.util.function.Predicate;
 
 /**
  * Agree sets, each with a digest of each of the two rows that it came from. A later job finds the
@@ -79,6 +81,19 @@ public record Witnesses(long[][] agreeSets, long[] firstDigests, long[] secondDi
     public synchronized void addWitness(long[] agreeSet, long firstDigest, long secondDigest) {
       agreeSets.add(agreeSet);
       digests.add(new long[] {firstDigest, secondDigest});
+    }
+
+    /** Adds those of {@code source} whose agree set {@code filter} accepts, and counts them. */
+    public int addAll(Witnesses source, Predicate<long[]> filter) {
+      int count = 0;
+      for (int i = 0; i < source.size(); i++) {
+        long[] agreeSet = ColumnSet.read(source.agreeSets, i).words();
+        if (filter.test(agreeSet)) {
+          addWitness(agreeSet, source.firstDigests[i], source.secondDigests[i]);
+          count++;
+        }
+      }
+      return count;
     }
 
     public synchronized Witnesses build() {

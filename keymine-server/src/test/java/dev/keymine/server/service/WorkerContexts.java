@@ -3,8 +3,10 @@ package dev.keymine.server.service;
 import dev.keymine.engine.runtime.FinishJob;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.search.Checkpoint;
+import dev.keymine.kernel.region.KernelSelector;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
+import dev.keymine.storage.file.SharedDisk;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -35,6 +37,9 @@ final class WorkerContexts {
         context.dataRoot(),
         context.computePool(),
         context.memory(),
-        context.jobs());
+        context.jobs(),
+        new SharedDisk(context.config().cacheDirectory()),
+        () -> {},
+        new KernelSelector());
   }
 }

@@ -29,6 +29,16 @@ public record Shard(
     return file != null ? file : ShardFile.ofLocalPath(path);
   }
 
+  /** Returns what {@code workerId} reads. A shared file has the same path on every worker. */
+  public ShardFile getFileOn(String workerId) {
+    return getFileAt(
+        locations.stream()
+            .filter(location -> location.workerId().equals(workerId))
+            .findFirst()
+            .orElse(locations.getFirst())
+            .path());
+  }
+
   /** Returns this shard, which has a {@code file}, as located at {@code workerIds}. */
   public Shard withWorkers(List<String> workerIds) {
     String path = Objects.requireNonNull(file).getPath();

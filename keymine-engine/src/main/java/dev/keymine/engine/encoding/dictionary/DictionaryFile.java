@@ -9,9 +9,10 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.store.BlockStore;
 import dev.keymine.engine.encoding.store.FileTrailer;
 import dev.keymine.engine.encoding.values.PackedValues;
-import java.nio.ByteBuffer;
+import dev.keymine.rpc.codec.StoredCodec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,10 @@ record DictionaryFile(
     BlockStore store) {
   private static final FileTrailer<Metadata> TRAILER = new FileTrailer<>(Metadata.class);
 
+  private static final StoredCodec<Head> HEADS = new StoredCodec<>(Head.class, 1);
+
+  private record Head(int valueCount, long[] bounds, byte[] lengths) {}
+
   private record Metadata(
       String snapshotId, long rowCount, SavedDictionary dictionary, long[] blocks) {}
 
@@ -45,7 +50,9 @@ record DictionaryFile(
     long valueBytes = 0;
     for (int i = 0; i < partitionIndexes.length; i++) {
       SavedDictionaries.Partition partition = getPartition.apply(partitionIndexes[i]);
-      blocks[2 * i] = store.appendUncached(packHead(partition));
+      Head head =
+          new Head(partition.values().count(), partition.bounds(), partition.values().lengths());
+      blocks[2 * i] = store.appendUncached(HEADS.encodeRecord(head));
       blocks[2 * i + 1] = store.appendUncached(partition.values().data());
       entryCount += partition.values().count();
       valueBytes += partition.values().data().length;
@@ -56,18 +63,6 @@ record DictionaryFile(
         new SavedDictionary(version, pass, partitionIndexes, entryCount, valueBytes),
         blocks,
         store);
-  }
-
-  private static byte[] packHead(SavedDictionaries.Partition partition) {
-    byte[] lengths = partition.values().lengths();
-    ByteBuffer head =
-        ByteBuffer.allocate(
-            2 * Integer.BYTES + Long.BYTES * partition.bounds().length + lengths.length);
-    head.putInt(partition.values().count()).putInt(partition.bounds().length);
-    for (long bound : partition.bounds()) {
-      head.putLong(bound);
-    }
-    return head.put(lengths).array();
   }
 
   /** Reads the trailer of the store's file, or throws {@code STATE_LOST}. */
@@ -100,13 +95,10 @@ record DictionaryFile(
               .formatted(partitionIndex, dictionary.version()));
     }
     try {
-      ByteBuffer head = ByteBuffer.wrap(store.readOnce(blocks[2 * index]));
-      int valueCount = head.getInt();
-      long[] bounds = new long[head.getInt()];
-      Arrays.setAll(bounds, _ -> head.getLong());
-      byte[] lengths = Arrays.copyOfRange(head.array(), head.position(), head.limit());
+      Head head = Objects.requireNonNull(HEADS.decodeRecord(store.readOnce(blocks[2 * index])));
+      byte[] data = store.readOnce(blocks[2 * index + 1]);
       return new SavedDictionaries.Partition(
-          new PackedValues(valueCount, lengths, store.readOnce(blocks[2 * index + 1])), bounds);
+          new PackedValues(head.valueCount, head.lengths, data), head.bounds);
     } finally {
       store.getFile().releaseHandle();
     }

@@ -21,11 +21,6 @@ public record ScanShard(
     this(tag, file, schema, DonorFilter.ALL, null);
   }
 
-  /** {@code path} is relative to the worker's data root. */
-  public ScanShard(JobTag tag, String path, TableSchema schema) {
-    this(tag, ShardFile.ofLocalPath(path), schema);
-  }
-
   /** The manifest entry of the file, and the evidence of its character set. */
   public record Result(long sizeBytes, String checksum, long rowCount, TextEvidence textEvidence) {
     public Result(long sizeBytes, String checksum, long rowCount) {

@@ -113,15 +113,15 @@ final class EncodingInventory {
     for (CachedColumn cached : reply.columns()) {
       ColumnHeader header = cached.header();
       for (int i = 0; i < cached.shardIndexes().size(); i++) {
-        int shardIndex = cached.shardIndexes().get(i);
+        int copyIndex = getCopyIndex(cached.shardIndexes().get(i), workerId);
         // A cache that was copied from another worker has shards that the manifest places
         // elsewhere.
-        if (hasCopy(shardIndex, workerId)) {
+        if (copyIndex >= 0) {
           holdingsByColumn
               .computeIfAbsent(header.version().columnIndex(), _ -> new ColumnHoldings())
               .addCopy(
                   header,
-                  getCopyIndex(shardIndex, workerId),
+                  copyIndex,
                   cached.getStatistics(i),
                   /* isAdopted= */ !header.snapshotId().equals(snapshot.id()));
         }
@@ -129,19 +129,14 @@ final class EncodingInventory {
     }
   }
 
-  private boolean hasCopy(int shardIndex, String workerId) {
-    return snapshot.shards().get(shardIndex).locations().stream()
-        .anyMatch(location -> location.workerId().equals(workerId));
-  }
-
-  /** Returns the number of the first copy of a shard on {@code workerId}. */
+  /** Returns the number of the first copy of a shard on {@code workerId}, or -1. */
   private int getCopyIndex(int shardIndex, String workerId) {
     List<ShardLocation> locations = snapshot.shards().get(shardIndex).locations();
     int index = 0;
-    while (!locations.get(index).workerId().equals(workerId)) {
+    while (index < locations.size() && !locations.get(index).workerId().equals(workerId)) {
       index++;
     }
-    return firstCopyIndexes[shardIndex] + index;
+    return index < locations.size() ? firstCopyIndexes[shardIndex] + index : -1;
   }
 
   private int getCopyIndex(int shardIndex, ShardLocation location) {

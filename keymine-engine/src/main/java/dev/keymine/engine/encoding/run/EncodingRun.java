@@ -128,7 +128,7 @@ final class EncodingRun {
   Encoding execute() {
     try {
       ReusePlan reuse = prepareShards(participants.openRun(snapshot));
-      if (!reuse.getSelection().columns().isEmpty()) {
+      if (!reuse.selection.columns().isEmpty()) {
         System.getLogger(EncodingRun.class.getName())
             .log(
                 LOG_LEVEL,
@@ -138,7 +138,7 @@ final class EncodingRun {
       }
       StepRunner steps = new StepRunner(tag, participants, reuse, callConcurrency);
       encodeColumns(reuse, steps);
-      CachedSelection selection = reuse.getSelection();
+      CachedSelection selection = reuse.selection;
       String encodingId = selection.createEncoding(steps.getColumns(), Map.of()).id();
       return selection.createEncoding(steps.getColumns(), participants.finishRun(encodingId));
     } catch (RuntimeException | Error e) {
@@ -181,7 +181,7 @@ final class EncodingRun {
         requireAllCopies();
       } else if (firstPlan) {
         // A later plan would wait while its pinned shards block other runs.
-        participants.reserveColumns(columnCounts, reuse.getReusedVersions());
+        participants.reserveColumns(columnCounts, reuse.reusedVersions);
       }
       Set<String> activeIds = ConcurrentHashMap.newKeySet();
       balancer.clearShards();
@@ -192,14 +192,14 @@ final class EncodingRun {
                   shardIndexes, callConcurrency, i -> prepareShard(reuse, i, activeIds))
               .contains(false);
       if (feasible && !rejectedColumns.addAll(reuse.completePlans(summaries))) {
-        participants.activateOthers(activeIds, reuse.getReusedVersions());
+        participants.activateOthers(activeIds, reuse.reusedVersions);
         return reuse;
       }
     }
   }
 
   private Map<String, Long> countColumnsByWorker(ReusePlan reuse) {
-    List<ShardLocation> locations = reuse.getSelection().locations();
+    List<ShardLocation> locations = reuse.selection.locations();
     Map<String, Long> columnCounts = new HashMap<>();
     for (int shardIndex = 0; shardIndex < locations.size(); shardIndex++) {
       long columnCount =
@@ -240,7 +240,7 @@ final class EncodingRun {
       return true;
     }
     Shard shard = snapshot.shards().get(shardIndex);
-    ShardLocation location = reuse.getSelection().locations().get(shardIndex);
+    ShardLocation location = reuse.selection.locations().get(shardIndex);
     try {
       ShardSummary summary =
           router.call(
@@ -253,7 +253,7 @@ final class EncodingRun {
                   snapshot.schema(),
                   columnIndexes,
                   shardIndex % Math.ceilDiv(snapshot.shards().size(), MAX_SAMPLED_SHARD_COUNT) == 0,
-                  participants.createActivation(location.workerId(), reuse.getReusedVersions())));
+                  participants.createActivation(location.workerId(), reuse.reusedVersions)));
       activeIds.add(location.workerId());
       int ownerIndex = participants.findOwnerIndex(location.workerId());
       if (ownerIndex >= 0) {
@@ -287,9 +287,9 @@ final class EncodingRun {
 
   /** Chooses each fresh column's kind of code, and writes the codes that the shards lack. */
   private void encodeColumns(ReusePlan reuse, StepRunner steps) {
-    List<ColumnPlan> directPlans = new ArrayList<>(reuse.getDirectPlans());
-    List<List<PassPlan>> dictionaries = new ArrayList<>(reuse.getDictionaryPlans());
-    for (int columnIndex : reuse.getFreshColumns()) {
+    List<ColumnPlan> directPlans = new ArrayList<>(reuse.directPlans);
+    List<List<PassPlan>> dictionaries = new ArrayList<>(reuse.dictionaryPlans);
+    for (int columnIndex : reuse.freshColumns) {
       ColumnSummary summary = summaries[columnIndex];
       long[] bounds =
           summary.form() == ColumnSummary.Form.NUMBERS

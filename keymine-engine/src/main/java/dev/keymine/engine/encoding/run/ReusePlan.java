@@ -33,7 +33,7 @@ final class ReusePlan {
   /** Bounds the length of ids, the files of a column, and the deleted values that it keeps. */
   private static final int MAX_GENERATION_COUNT = 64;
 
-  private final CachedSelection selection;
+  final CachedSelection selection;
   private final String runId;
   private final DictionaryCatalog catalog;
   private final DictionaryPlanner planner;
@@ -42,11 +42,15 @@ final class ReusePlan {
   /** The kept, extended and grown columns. All shards take part in encoding the others. */
   private final Map<Integer, CachedSelection.Column> unchangedColumns = new HashMap<>();
 
-  private final Set<ColumnVersion> reusedVersions = new HashSet<>();
-  private final List<Integer> freshColumns = new ArrayList<>();
+  final Set<ColumnVersion> reusedVersions = new HashSet<>();
+  final List<Integer> freshColumns = new ArrayList<>();
   private final List<ColumnHeader> grownColumns = new ArrayList<>();
-  private final List<ColumnPlan> directPlans = new ArrayList<>();
-  private final List<List<PassPlan>> dictionaryPlans = new ArrayList<>();
+
+  /** The plans of the extended and grown columns that have no dictionary. */
+  final List<ColumnPlan> directPlans = new ArrayList<>();
+
+  /** The passes of each extended, grown or patched dictionary. */
+  final List<List<PassPlan>> dictionaryPlans = new ArrayList<>();
 
   /**
    * Plans the run with {@code runId}.
@@ -149,10 +153,6 @@ final class ReusePlan {
     return freshColumns.contains(columnIndex);
   }
 
-  CachedSelection getSelection() {
-    return selection;
-  }
-
   /** Returns the indexes of the shards that take part in encoding a column. */
   BitSet getPendingShards(int columnIndex) {
     CachedSelection.Column unchanged = unchangedColumns.get(columnIndex);
@@ -161,24 +161,6 @@ final class ReusePlan {
 
   Collection<CachedSelection.Column> listUnchangedColumns() {
     return unchangedColumns.values();
-  }
-
-  Set<ColumnVersion> getReusedVersions() {
-    return reusedVersions;
-  }
-
-  List<Integer> getFreshColumns() {
-    return freshColumns;
-  }
-
-  /** Returns the plans of the extended and grown columns that have no dictionary. */
-  List<ColumnPlan> getDirectPlans() {
-    return directPlans;
-  }
-
-  /** Returns the passes of each extended, grown or patched dictionary. */
-  List<List<PassPlan>> getDictionaryPlans() {
-    return dictionaryPlans;
   }
 
   String describePlan() {

@@ -103,7 +103,7 @@ final class StepRunner {
 
   /** Returns the columns by index, once all are complete. */
   Map<Integer, EncodedColumn> getColumns() {
-    for (int i = 0; i < reuse.getSelection().snapshot().schema().columns().size(); i++) {
+    for (int i = 0; i < reuse.selection.snapshot().schema().columns().size(); i++) {
       if (!isComplete(i)) {
         throw new KeymineException(ErrorCode.STATE_LOST, "A shard has not stored columnIndex=" + i);
       }
@@ -118,7 +118,7 @@ final class StepRunner {
   }
 
   private String getWorkerId(int shardIndex) {
-    return reuse.getSelection().locations().get(shardIndex).workerId();
+    return reuse.selection.locations().get(shardIndex).workerId();
   }
 
   /** Passes to {@code action} each shard that needs some of {@code plans}, with those plans. */

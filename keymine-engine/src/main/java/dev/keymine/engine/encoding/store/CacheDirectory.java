@@ -2,7 +2,6 @@ package dev.keymine.engine.encoding.store;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,17 +29,13 @@ public final class CacheDirectory {
 
   private final Semaphore publishedFilePermits = new Semaphore(MAX_OPEN_PUBLISHED_FILE_COUNT);
   private final Semaphore scratchFilePermits = new Semaphore(MAX_OPEN_SCRATCH_FILE_COUNT);
-  private final SharedDisk disk;
+  final SharedDisk disk;
   private final Path path;
   private final long capacityBytes;
-  private final DirectWriter directWriter = new DirectWriter();
+  final DirectWriter directWriter = new DirectWriter();
   private final AtomicLong usedBytes = new AtomicLong();
   private final List<BooleanSupplier> evictors = new CopyOnWriteArrayList<>();
   private volatile BooleanSupplier lastEvictor = () -> false;
-
-  public CacheDirectory(EngineConfig config) {
-    this(new SharedDisk(config.cacheDirectory()), config.cacheBytes());
-  }
 
   /** Becomes the cache of {@code disk}. */
   public CacheDirectory(SharedDisk disk, long capacityBytes) {
@@ -92,10 +87,6 @@ public final class CacheDirectory {
     }
   }
 
-  SharedDisk getDisk() {
-    return disk;
-  }
-
   private boolean tryReserve(long bytes) {
     return usedBytes.getAndUpdate(used -> used + bytes <= capacityBytes ? used + bytes : used)
             + bytes
@@ -114,10 +105,6 @@ public final class CacheDirectory {
   /** Returns the permits to keep a file open between its uses. Nobody waits for one. */
   Semaphore getOpenFilePermits(boolean scratch) {
     return scratch ? scratchFilePermits : publishedFilePermits;
-  }
-
-  DirectWriter getDirectWriter() {
-    return directWriter;
   }
 
   Path createTemporaryFile() throws IOException {

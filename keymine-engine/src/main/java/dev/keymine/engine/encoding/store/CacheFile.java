@@ -113,7 +113,7 @@ public final class CacheFile {
   /** Appends {@code data} and returns its position. */
   public long append(byte[] data) {
     long position = allocateRange(data.length, 1);
-    directory.getDisk().writeWithEviction(data.length, () -> writeBuffered(position, data));
+    directory.disk.writeWithEviction(data.length, () -> writeBuffered(position, data));
     return position;
   }
 
@@ -121,13 +121,13 @@ public final class CacheFile {
   long appendDirectly(List<byte[]> parts) {
     long byteCount = DirectWriter.alignUp(parts.stream().mapToLong(part -> part.length).sum());
     long position = allocateRange(byteCount, DirectWriter.ALIGNMENT_BYTES);
-    directory.getDisk().writeWithEviction(byteCount, () -> writeDirectly(position, parts));
+    directory.disk.writeWithEviction(byteCount, () -> writeDirectly(position, parts));
     return position;
   }
 
   private void writeDirectly(long position, List<byte[]> parts) {
     try {
-      directory.getDirectWriter().writeParts(getOpenPath(), position, parts);
+      directory.directWriter.writeParts(getOpenPath(), position, parts);
     } catch (ClosedByInterruptException e) {
       throw new KeymineException(ErrorCode.CANCELLED, "A write to the cache was interrupted", e);
     } catch (IOException e) {
@@ -142,7 +142,7 @@ public final class CacheFile {
 
   /** Extends the file, and returns the position of the new range. */
   private long allocateRange(long byteCount, int alignmentBytes) {
-    directory.getDisk().writeWithEviction(byteCount, this::createFileOnce);
+    directory.disk.writeWithEviction(byteCount, this::createFileOnce);
     while (true) {
       long missingBytes;
       synchronized (this) {

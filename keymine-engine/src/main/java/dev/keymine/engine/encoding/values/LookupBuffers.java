@@ -86,11 +86,7 @@ public final class LookupBuffers {
 
   /** Returns a copy of {@link #values} for a message or a file. */
   public PackedValues packValues() {
-    int count = values.getCount();
-    return new PackedValues(
-        count,
-        BitPacking.pack(values.getValues().lengths(), count, getLongs(count)),
-        Arrays.copyOf(values.getData(), values.getDataBytes() + Words.PADDING_BYTES));
+    return values.pack(getLongs(values.getCount()));
   }
 
   /** Removes repeated values, and returns the new position of each former value. */

@@ -151,9 +151,13 @@ public final class ValueBuffer {
   }
 
   public PackedValues pack() {
+    return pack(new long[count]);
+  }
+
+  PackedValues pack(long[] scratch) {
     return new PackedValues(
         count,
-        BitPacking.pack(lengths, count, new long[count]),
+        BitPacking.pack(lengths, count, scratch),
         Arrays.copyOf(data, dataBytes + Words.PADDING_BYTES));
   }
 

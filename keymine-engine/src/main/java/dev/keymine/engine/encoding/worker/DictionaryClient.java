@@ -82,8 +82,7 @@ final class DictionaryClient {
   DictionaryClient(RunState run) {
     this.run = run;
     minRequestBytes =
-        Math.clamp(
-            run.getMaxSegmentBytes() / 256, MIN_SHARED_REQUEST_BYTES, MAX_SHARED_REQUEST_BYTES);
+        Math.clamp(run.maxSegmentBytes / 256, MIN_SHARED_REQUEST_BYTES, MAX_SHARED_REQUEST_BYTES);
   }
 
   /**
@@ -148,7 +147,7 @@ final class DictionaryClient {
     Collections.shuffle(requests, ThreadLocalRandom.current());
     Futures.runForEach(
         requests,
-        REQUESTS_PER_THREAD * run.getCompute().getThreadCount(),
+        REQUESTS_PER_THREAD * run.compute.getThreadCount(),
         partitions -> {
           if (run.isLocal(partitions.getFirst().ownerIndex)) {
             partitions.forEach(this::resolveLocally);
@@ -172,26 +171,24 @@ final class DictionaryClient {
 
   private void resolveRemotely(List<Partition> partitions) {
     List<SentPartition> sent =
-        run.getBuffers()
-            .callOnComputeThread(buffers ->
-                partitions.stream().map(partition -> packPartition(partition, buffers)).toList());
+        run.buffers.callOnComputeThread(buffers ->
+            partitions.stream().map(partition -> packPartition(partition, buffers)).toList());
     AddValues request =
         new AddValues(run.getTag(), sent.stream().map(SentPartition::lookup).toList());
     List<PackedIndexes> replies =
         run.callOwner(partitions.getFirst().ownerIndex, request, DictionaryOwner::addValues)
             .results();
-    run.getBuffers()
-        .callOnComputeThread(buffers -> {
-          for (int i = 0; i < partitions.size(); i++) {
-            storeReply(partitions.get(i), sent.get(i).positions, replies.get(i), buffers);
-          }
-          return replies;
-        });
+    run.buffers.callOnComputeThread(buffers -> {
+      for (int i = 0; i < partitions.size(); i++) {
+        storeReply(partitions.get(i), sent.get(i).positions, replies.get(i), buffers);
+      }
+      return replies;
+    });
   }
 
   private SentPartition packPartition(Partition partition, LookupBuffers buffers) {
     partition.loadValues(buffers.values);
-    int[] positions = partition.repetitive ? buffers.deduplicateValues(run.getHasher()) : null;
+    int[] positions = partition.repetitive ? buffers.deduplicateValues(run.hasher) : null;
     PartitionLookup lookup =
         new PartitionLookup(
             partition.plan.pass(),

@@ -33,7 +33,6 @@ import dev.keymine.engine.encoding.staging.ColumnBudget;
 import dev.keymine.engine.encoding.staging.StagingArea;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Relay;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.RequestRouter;
@@ -87,9 +86,9 @@ public final class EncodingOperators implements AutoCloseable {
     segments.registerHandlers(router);
 
     router.register(ListColumns.class, this::listColumns);
-    router.register(DiscardStagedShards.class, this::discardStagedShards);
+    router.registerAction(DiscardStagedShards.class, this::discardStagedShards);
     router.register(EncodeSnapshot.class, sharedRuns::joinRun);
-    router.register(CopyShard.class, replicator::startCopy);
+    router.registerAction(CopyShard.class, replicator::startCopy);
     router.register(ReadColumnFile.class, replicator::readPart);
     router.register(RelayRequest.class, this::forwardRequest);
     router.register(OpenRun.class, this::openRun);
@@ -160,18 +159,16 @@ public final class EncodingOperators implements AutoCloseable {
         caches.staging().hasShardsForNextRun(request.snapshotId()));
   }
 
-  private Acknowledgement discardStagedShards(DiscardStagedShards request) {
+  private void discardStagedShards(DiscardStagedShards request) {
     caches.staging().discardSnapshot(request.snapshotId());
-    return Acknowledgement.INSTANCE;
   }
 
-  public Acknowledgement dropSnapshot(DropSnapshot request) {
+  public void dropSnapshot(DropSnapshot request) {
     caches.staging().discardSnapshot(request.snapshotId());
     adopter.dropSnapshot(request.snapshotId());
     caches.shards().dropSnapshot(request.snapshotId());
     caches.segments().dropSnapshot(request.snapshotId());
     caches.dictionaries().dropSnapshot(request.snapshotId());
-    return Acknowledgement.INSTANCE;
   }
 
   /**
@@ -181,7 +178,7 @@ public final class EncodingOperators implements AutoCloseable {
     Request<?> request = (Request<?>) envelope.request();
     return (RelayableReply)
         (envelope.onGrid()
-            ? getRun(envelope.tag()).getRelay().forwardThrottled(envelope.targetId(), request)
+            ? getRun(envelope.tag()).relay.forwardThrottled(envelope.targetId(), request)
             : relay.forwardRequest(envelope.targetId(), request));
   }
 
@@ -199,7 +196,7 @@ public final class EncodingOperators implements AutoCloseable {
                 RunState.class,
                 () -> new RunState(context, request, caches));
     return new OpenedRun(
-        run.getStateId(),
+        run.stateId,
         caches.dictionaries().listDictionaries(request.snapshotId()),
         ColumnBudget.MAX_COLUMN_COUNT);
   }

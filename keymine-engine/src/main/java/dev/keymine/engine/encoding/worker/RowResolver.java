@@ -61,8 +61,8 @@ final class RowResolver {
     List<StagedShard.Chunk> chunks = staged.chunks();
     long maxBytes =
         repetitive || run.getWorkerCount() == 1
-            ? run.getMaxSegmentBytes()
-            : Math.min(run.getMaxSegmentBytes(), MAX_DISTINCT_SEGMENT_BYTES);
+            ? run.maxSegmentBytes
+            : Math.min(run.maxSegmentBytes, MAX_DISTINCT_SEGMENT_BYTES);
     int from = 0;
     while (from < chunks.size()) {
       int to = from;
@@ -82,8 +82,7 @@ final class RowResolver {
     long valueBytes = chunk.countValueBytes(pass.columnIndex());
     long sortedBytes =
         valueBytes + (long) chunk.countRunRows() * PartitionedValues.VALUE_OVERHEAD_BYTES;
-    double inFlightShare =
-        Math.min(1, 2.0 * run.getCompute().getThreadCount() / pass.partitionCount());
+    double inFlightShare = Math.min(1, 2.0 * run.compute.getThreadCount() / pass.partitionCount());
     long lookupBytes =
         2 * valueBytes + (long) chunk.countRunRows() * LookupBuffers.VALUE_OVERHEAD_BYTES;
     return (long) (sortedBytes + lookupBytes * inFlightShare) / pass.passCount()
@@ -91,7 +90,7 @@ final class RowResolver {
   }
 
   private void resolveSegment(int from, int to) {
-    Compute compute = run.getCompute();
+    Compute compute = run.compute;
     PartitionedValues[] inputs = new PartitionedValues[to - from];
     // Task groups take turns, so one group would starve beside the requests of all other senders.
     run.runPartitioning(() ->
@@ -101,9 +100,8 @@ final class RowResolver {
             to,
             i ->
                 inputs[i - from] =
-                    run.getBuffers()
-                        .callOnComputeThread(
-                            buffers -> partitionChunk(staged.chunks().get(i), buffers))));
+                    run.buffers.callOnComputeThread(
+                        buffers -> partitionChunk(staged.chunks().get(i), buffers))));
     DictionaryClient client = new DictionaryClient(run);
     client.addInputs(plan, List.of(inputs), repetitive);
     client.resolveIndexes();
@@ -117,9 +115,8 @@ final class RowResolver {
         chunkIndex ->
             writer.writeChunk(
                 chunkIndex,
-                run.getBuffers()
-                    .callOnComputeThread(
-                        buffers -> packChunk(chunkIndex, inputs[chunkIndex - from], buffers))));
+                run.buffers.callOnComputeThread(
+                    buffers -> packChunk(chunkIndex, inputs[chunkIndex - from], buffers))));
   }
 
   private PartitionedValues partitionChunk(StagedShard.Chunk chunk, LookupBuffers buffers) {
@@ -132,7 +129,7 @@ final class RowResolver {
         column.restoreValues(block, values);
       }
     }
-    return new PartitionedValues(values, pass, skippedPartitions, run.getHasher(), buffers);
+    return new PartitionedValues(values, pass, skippedPartitions, run.hasher, buffers);
   }
 
   private byte[] packChunk(int chunkIndex, PartitionedValues resolved, LookupBuffers buffers) {

@@ -71,17 +71,17 @@ final class RunState implements JobRegistry.Resource {
 
   private final WorkerContext context;
   private final OpenRun run;
-  private final WorkerCaches caches;
-  private final Compute compute;
-  private final ValueHasher hasher;
-  private final LookupBuffers.Pool buffers;
+  final WorkerCaches caches;
+  final Compute compute;
+  final ValueHasher hasher;
+  final LookupBuffers.Pool buffers;
   private final RelayRouter ownerRouter;
-  private final Relay relay;
+  final Relay relay;
   private final DictionaryOwner owner;
-  private final long stateId = ThreadLocalRandom.current().nextLong();
+  final long stateId = ThreadLocalRandom.current().nextLong();
   private final AtomicLong receivedBytes = new AtomicLong();
   private final Object activationLock = new Object();
-  private final long maxSegmentBytes;
+  final long maxSegmentBytes;
   private final Semaphore segmentPermits;
   private final Semaphore partitioningPermits;
   private final Semaphore scanPermits;
@@ -144,26 +144,6 @@ final class RunState implements JobRegistry.Resource {
 
   String getSnapshotId() {
     return run.snapshotId();
-  }
-
-  long getStateId() {
-    return stateId;
-  }
-
-  WorkerCaches getCaches() {
-    return caches;
-  }
-
-  Compute getCompute() {
-    return compute;
-  }
-
-  LookupBuffers.Pool getBuffers() {
-    return buffers;
-  }
-
-  ValueHasher getHasher() {
-    return hasher;
   }
 
   int getWorkerCount() {
@@ -241,10 +221,6 @@ final class RunState implements JobRegistry.Resource {
     return reply;
   }
 
-  Relay getRelay() {
-    return relay;
-  }
-
   TemplateReply addTemplates(AddTemplates request) {
     for (TemplateRanges column : request.columns()) {
       receivedBytes.addAndGet(
@@ -261,10 +237,6 @@ final class RunState implements JobRegistry.Resource {
   RunStatus closeDictionaries(CloseDictionaries request) {
     request.plans().forEach(getOwner()::closePass);
     return getStatus();
-  }
-
-  long getMaxSegmentBytes() {
-    return maxSegmentBytes;
   }
 
   /**

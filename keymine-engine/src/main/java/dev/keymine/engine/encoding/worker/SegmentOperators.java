@@ -21,7 +21,6 @@ import dev.keymine.engine.encoding.store.StoredSegment;
 import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +57,7 @@ final class SegmentOperators {
         ListCopiedEncodings.class,
         request -> new CopiedEncodings(caches.segments().listEncodings(request.snapshotId())));
     router.register(ListSplits.class, this::listSplits);
-    router.register(CopySegment.class, this::copySegment);
+    router.registerAction(CopySegment.class, this::copySegment);
     router.register(ReadSegmentChunk.class, this::readChunk);
   }
 
@@ -123,7 +122,7 @@ final class SegmentOperators {
         blocks.stream().mapToInt(BlockStore::computeChecksum).toArray());
   }
 
-  private Acknowledgement copySegment(CopySegment request) {
+  private void copySegment(CopySegment request) {
     if (caches.segments().findSegment(request.encoding().id(), request.segmentId()) == null) {
       BlockStore store = caches.blocks().createPersistentStore(0);
       try {
@@ -133,7 +132,6 @@ final class SegmentOperators {
         throw e;
       }
     }
-    return Acknowledgement.INSTANCE;
   }
 
   private StoredSegment downloadSegment(CopySegment request, BlockStore store) {

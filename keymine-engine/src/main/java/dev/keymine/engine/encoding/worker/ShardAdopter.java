@@ -11,7 +11,6 @@ import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.encoding.store.ShardKey;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.ShardChecksums;
 import dev.keymine.storage.spi.FileReference;
@@ -50,7 +49,7 @@ final class ShardAdopter {
             new Contents(
                 caches.shards().listLookupKeys(ShardContent.computeSchemaKey(request.schema()))));
     router.register(AdoptShards.class, this::adoptShards);
-    router.register(AdoptDictionaries.class, this::adoptDictionaries);
+    router.registerAction(AdoptDictionaries.class, this::adoptDictionaries);
   }
 
   /** Returns whether the leader may not know a snapshot yet, although it is not deleted. */
@@ -145,11 +144,10 @@ final class ShardAdopter {
     return new Donors(donorIds);
   }
 
-  private Acknowledgement adoptDictionaries(AdoptDictionaries request) {
+  private void adoptDictionaries(AdoptDictionaries request) {
     markCreated(request.snapshotId());
     caches.dictionaries().adoptDictionaries(request);
     donorIdsBySnapshot.put(request.snapshotId(), request.donorIds());
-    return Acknowledgement.INSTANCE;
   }
 
   private void markCreated(String snapshotId) {

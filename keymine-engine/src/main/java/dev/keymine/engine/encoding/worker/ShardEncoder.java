@@ -71,7 +71,7 @@ final class ShardEncoder {
     content = new ShardContent(lookupKey, shard.file());
     this.run = run;
     this.shardIndex = shardIndex;
-    caches = run.getCaches();
+    caches = run.caches;
     int[] storedRowCounts = caches.shards().findChunkRowCounts(run.getSnapshotId(), shardIndex);
     staged = storedRowCounts == null ? shard : shard.withChunks(storedRowCounts);
     chunkRowCounts = staged.chunks().stream().mapToInt(StagedShard.Chunk::rowCount).toArray();
@@ -190,13 +190,12 @@ final class ShardEncoder {
       List<MappedColumn> group =
           columns.subList(from, Math.min(columns.size(), from + COLUMN_CONCURRENCY));
       ColumnWriter.runForChunks(
-          run.getCompute(),
+          run.compute,
           0,
           chunkRowCounts.length,
           chunkIndex -> {
             byte[][] packed =
-                run.getBuffers()
-                    .callOnComputeThread(buffers -> mapChunk(chunkIndex, group, buffers));
+                run.buffers.callOnComputeThread(buffers -> mapChunk(chunkIndex, group, buffers));
             for (int i = 0; i < packed.length; i++) {
               group.get(i).writer().writeChunk(chunkIndex, packed[i]);
             }
@@ -235,8 +234,7 @@ final class ShardEncoder {
    */
   private Map<Integer, ColumnMapping> resolveValueTables(List<PassPlan> plans) {
     PartitionedValues[] inputs = new PartitionedValues[plans.size()];
-    run.getCompute()
-        .runAll(inputs.length, i -> inputs[i] = partitionValueTable(plans.get(i).pass()));
+    run.compute.runAll(inputs.length, i -> inputs[i] = partitionValueTable(plans.get(i).pass()));
     DictionaryClient client = new DictionaryClient(run);
     for (int i = 0; i < inputs.length; i++) {
       client.addInputs(plans.get(i), List.of(inputs[i]), false);
@@ -264,9 +262,8 @@ final class ShardEncoder {
 
   private PartitionedValues partitionValueTable(DictionaryPass pass) {
     ValueBuffer values = staged.getColumn(pass.columnIndex()).getValues();
-    return run.getBuffers()
-        .callWithBuffers(
-            buffers -> new PartitionedValues(values, pass, new BitSet(), run.getHasher(), buffers));
+    return run.buffers.callWithBuffers(
+        buffers -> new PartitionedValues(values, pass, new BitSet(), run.hasher, buffers));
   }
 
   /** Resolves one pass, and returns whether it was the last, which goes to {@code output}. */

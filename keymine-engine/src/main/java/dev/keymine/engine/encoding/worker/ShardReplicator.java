@@ -13,7 +13,6 @@ import dev.keymine.engine.encoding.store.ShardKey;
 import dev.keymine.engine.encoding.store.StoredColumn;
 import dev.keymine.engine.encoding.store.StoredShard;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.rpc.Acknowledgement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,7 +34,7 @@ final class ShardReplicator implements AutoCloseable {
     this.caches = caches;
   }
 
-  Acknowledgement startCopy(CopyShard request) {
+  void startCopy(CopyShard request) {
     if (context.config().persistCache()) {
       String shardKey = request.encodingId() + "/" + request.shardIndex();
       Thread copier = Thread.ofVirtual().unstarted(() -> runCopy(shardKey, request));
@@ -43,7 +42,6 @@ final class ShardReplicator implements AutoCloseable {
         copier.start();
       }
     }
-    return Acknowledgement.INSTANCE;
   }
 
   FilePart readPart(ReadColumnFile request) {
@@ -61,7 +59,7 @@ final class ShardReplicator implements AutoCloseable {
     try {
       // A copied file replaces local files with other chunks. The second pass copies their columns.
       for (int pass = 0; pass < 2; pass++) {
-        Futures.callWithPermits(copyPermits, 1, () -> copyMissingColumns(request));
+        Futures.runWithPermits(copyPermits, 1, () -> copyMissingColumns(request));
       }
       caches.staging().discardShard(request.checksum());
     } catch (RuntimeException e) {
@@ -73,7 +71,7 @@ final class ShardReplicator implements AutoCloseable {
     }
   }
 
-  private Acknowledgement copyMissingColumns(CopyShard request) {
+  private void copyMissingColumns(CopyShard request) {
     EncodingId id = EncodingId.parse(request.encodingId());
     for (ColumnVersion version : id.versions()) {
       if (caches.shards().findShard(id.snapshotId(), request.shardIndex(), List.of(version))
@@ -91,7 +89,6 @@ final class ShardReplicator implements AutoCloseable {
         }
       }
     }
-    return Acknowledgement.INSTANCE;
   }
 
   private ColumnFile downloadFile(

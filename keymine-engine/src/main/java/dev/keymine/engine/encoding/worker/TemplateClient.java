@@ -103,8 +103,8 @@ final class TemplateClient {
     List<LocalTemplates> columns =
         Futures.mapConcurrently(
             plans,
-            run.getCompute().getThreadCount(),
-            plan -> run.getCompute().call(() -> collectTemplates(plan.header().version())));
+            run.compute.getThreadCount(),
+            plan -> run.compute.call(() -> collectTemplates(plan.header().version())));
     int ownerIndex = plans.getFirst().ownerIndex();
     List<PackedLongs> indexes =
         run.callOwner(
@@ -125,7 +125,7 @@ final class TemplateClient {
 
   private LocalTemplates collectTemplates(ColumnVersion version) {
     StagedColumn column = staged.getColumn(version.columnIndex());
-    TemplateTable local = new TemplateTable(run.getHasher(), Long.MAX_VALUE, _ -> {});
+    TemplateTable local = new TemplateTable(run.hasher, Long.MAX_VALUE, _ -> {});
     local.add(column.getTemplates(), column.copyTemplateBounds());
     ValueBuffer values = column.getValues();
     int valueCount = values.getCount();

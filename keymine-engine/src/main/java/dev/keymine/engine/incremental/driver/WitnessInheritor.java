@@ -5,6 +5,7 @@ import dev.keymine.engine.driver.EncodedTable;
 import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.incremental.protocol.WitnessRequests;
+import dev.keymine.engine.shuffle.worker.TupleIndex;
 import dev.keymine.lattice.PackedSets;
 import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
@@ -99,7 +100,8 @@ record WitnessInheritor(
    * Returns, for each of the word-major {@code sets} of {@code slice}, whether it has a witness.
    */
   private boolean[] findWitnessedSets(WitnessRequests.SetSlice slice, long[][] sets) {
-    SetIndex index = job.compute.call(() -> new SetIndex(sets));
+    int slotCount = Math.toIntExact(2L * sets[0].length + 1);
+    TupleIndex index = job.compute.call(() -> new TupleIndex(sets, sets[0].length, slotCount));
     boolean[] witnessed = new boolean[sets[0].length];
     Futures.runForEach(
         source.witnessHolderIds(),
@@ -117,10 +119,19 @@ record WitnessInheritor(
               return;
             }
             job.compute.runAll(
-                reply.lists().size(), i -> index.markSets(reply.lists().get(i), witnessed));
+                reply.lists().size(), i -> markSets(index, reply.lists().get(i), witnessed));
             offset = reply.nextOffset();
           }
         });
     return witnessed;
+  }
+
+  private static void markSets(TupleIndex index, long[][] sets, boolean[] marks) {
+    for (int i = 0; i < sets[0].length; i++) {
+      int position = index.findTuple(sets, i);
+      if (position >= 0) {
+        marks[position] = true;
+      }
+    }
   }
 }

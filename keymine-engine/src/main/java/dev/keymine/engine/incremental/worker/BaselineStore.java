@@ -8,7 +8,6 @@ import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.runtime.EngineConfig;
-import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import java.io.DataOutputStream;
 import java.io.File;
@@ -62,12 +61,7 @@ public final class BaselineStore {
   }
 
   public void registerHandlers(RequestRouter router) {
-    router.register(
-        BaselineRequests.WritePages.class,
-        request -> {
-          writePages(request);
-          return Acknowledgement.INSTANCE;
-        });
+    router.registerAction(BaselineRequests.WritePages.class, this::writePages);
     router.register(
         BaselineRequests.ListFiles.class,
         request ->

@@ -4,9 +4,6 @@ import dev.keymine.common.Compute;
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.shuffle.worker.RowSelection;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ObjIntConsumer;
 
 /** Visits chunks in parallel, with one set of buffers for each thread. */
@@ -22,17 +19,14 @@ final class ChunkScan {
         (int)
             Math.min(
                 chunks.size(), Chunk.countRows(chunks) / TASK_ROW_COUNT + compute.getThreadCount());
-    Queue<RowSelection> idleBuffers = new ConcurrentLinkedQueue<>();
-    compute.runAll(
+    compute.runWithStates(
         taskCount,
-        task -> {
-          RowSelection buffers =
-              Objects.requireNonNullElseGet(idleBuffers.poll(), () -> new RowSelection(chunks));
+        () -> new RowSelection(chunks),
+        (buffers, task) -> {
           int end = (int) ((task + 1L) * chunks.size() / taskCount);
           for (int i = (int) ((long) task * chunks.size() / taskCount); i < end; i++) {
             visit.accept(buffers, i);
           }
-          idleBuffers.add(buffers);
         });
   }
 }

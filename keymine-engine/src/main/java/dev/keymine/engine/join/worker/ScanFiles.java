@@ -10,7 +10,7 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.snapshot.ShardPass;
 import dev.keymine.storage.expression.RowCondition;
 import dev.keymine.storage.spi.Shard;
-import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardReader;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,16 +54,8 @@ final class ScanFiles {
   /** Reads this worker's copy of a shard, or throws {@code SHARD_UNAVAILABLE}. */
   void readSplits(ValueScan.Source source, Consumer<ShardReader.Split> consumer) {
     Shard shard = source.shard();
-    // A shared file has the location of the worker that scanned it, and the same path everywhere.
-    ShardLocation location =
-        shard.locations().stream()
-            .filter(copy -> copy.workerId().equals(context.config().workerId()))
-            .findFirst()
-            .orElse(shard.locations().getFirst());
-    new ShardPass(
-            shard.getFileAt(location.path()),
-            scan.schemas().get(source.tableIndex()),
-            shard.checksum())
+    ShardFile file = shard.getFileOn(context.config().workerId());
+    new ShardPass(file, scan.schemas().get(source.tableIndex()), shard.checksum())
         .readSplits(context.getStorage(), compute, splitPermits, consumer);
   }
 

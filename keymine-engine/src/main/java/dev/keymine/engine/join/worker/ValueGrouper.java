@@ -14,11 +14,9 @@ import dev.keymine.storage.spi.ColumnValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
@@ -58,7 +56,7 @@ final class ValueGrouper {
             .getBlocks(values.stream(), values.sizeBytes(), compute);
     List<List<ByteSlice>> groups = groupIntoBatches(context, blocks, ByteSlice::length);
     int mask = partitionCount - 1;
-    runWithStates(
+    compute.runWithStates(
         groups.size(),
         ValueRecords::new,
         (records, index) -> {
@@ -106,28 +104,14 @@ final class ValueGrouper {
   /** The same for the partitions from {@code start} to before {@code end}. */
   <T extends Consumer<ValueGroup>> List<T> groupValues(
       int start, int end, Supplier<T> createConsumer) {
-    return runWithStates(
+    return compute
+        .runWithStates(
             end - start,
             () -> Map.entry(new ValueRecords(), createConsumer.get()),
             (state, index) -> groupPartition(start + index, state.getKey(), state.getValue()))
         .stream()
         .map(Map.Entry::getValue)
         .toList();
-  }
-
-  /**
-   * Runs {@code count} tasks, each with a state that no running task has, and returns the states.
-   */
-  private <S> Queue<S> runWithStates(int count, Supplier<S> createState, ObjIntConsumer<S> task) {
-    Queue<S> idleStates = new ConcurrentLinkedQueue<>();
-    compute.runAll(
-        count,
-        index -> {
-          S state = Objects.requireNonNullElseGet(idleStates.poll(), createState);
-          task.accept(state, index);
-          idleStates.add(state);
-        });
-    return idleStates;
   }
 
   private void groupPartition(int partition, ValueRecords records, Consumer<ValueGroup> consumer) {

@@ -55,7 +55,7 @@ final class ContractChecker {
   RuleReport.Check checkContract() {
     List<Finding> findings = new ArrayList<>();
     // Reading a row costs a pass over its file, which a rule within its limit is spared.
-    for (Rule rule : plan.getNotNullRules()) {
+    for (Rule rule : plan.notNullRules) {
       long nullCount = plan.countNullRows(rule);
       findings.add(
           new Finding(
@@ -67,10 +67,10 @@ final class ContractChecker {
                   : findRows(plan.findNullScopeColumn(rule), new long[] {RowScope.INCLUDED_CODE})
                       .subList(0, 1)));
     }
-    List<Candidate> items = plan.getRules().stream().map(plan::resolveRule).toList();
+    List<Candidate> items = plan.rules.stream().map(plan::resolveRule).toList();
     List<Tally> tallies = countViolations(items);
     for (int i = 0; i < items.size(); i++) {
-      Rule rule = plan.getRules().get(i);
+      Rule rule = plan.rules.get(i);
       Tally tally = tallies.get(i);
       findings.add(
           new Finding(
@@ -86,7 +86,7 @@ final class ContractChecker {
             .describeRows(findings.stream().flatMap(finding -> finding.witness.stream()).toList());
     List<RuleReport.RuleCheck> checks =
         findings.stream().map(finding -> describeFinding(finding, rows)).toList();
-    int notNullCount = plan.getNotNullRules().size();
+    int notNullCount = plan.notNullRules.size();
     return new RuleReport.Check(
         session.snapshot.name(),
         session.rowCount,

@@ -10,7 +10,6 @@ import dev.keymine.engine.scope.AddScopes;
 import dev.keymine.engine.scope.EvaluateConditions;
 import dev.keymine.engine.scope.RowScope;
 import dev.keymine.storage.spi.Shard;
-import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,8 +28,8 @@ import java.util.stream.Stream;
 final class RulePlan {
   private final ClusterSession session;
   private final TableSchema schema;
-  private final List<Rule> rules;
-  private final List<Rule> notNullRules;
+  final List<Rule> rules;
+  final List<Rule> notNullRules;
 
   // Equal for every encoding of the snapshot.
   private volatile List<Encoding.Column> tableColumns = List.of();
@@ -47,14 +46,6 @@ final class RulePlan {
     this.notNullRules = notNullRules;
     schema = session.snapshot.schema();
     session.table.setExtension(this::addScopes);
-  }
-
-  List<Rule> getRules() {
-    return rules;
-  }
-
-  List<Rule> getNotNullRules() {
-    return notNullRules;
   }
 
   /** Returns a key or a dependency as a candidate with an ascending LHS and one RHS. */
@@ -213,15 +204,10 @@ final class RulePlan {
 
   private AddScopes.Source describeShard(int shardIndex, String workerId, RowOrder order) {
     Shard shard = session.snapshot.shards().get(shardIndex);
-    // Any worker can hold a shared file, whose path is the same everywhere.
-    ShardLocation location =
-        shard.locations().stream()
-            .filter(each -> each.workerId().equals(workerId))
-            .findFirst()
-            .orElse(shard.locations().getFirst());
+
     return new AddScopes.Source(
         shardIndex,
-        shard.getFileAt(location.path()),
+        shard.getFileOn(workerId),
         shard.checksum(),
         shard.rowCount(),
         RowScope.INCLUDED_CODE + 1 + order.getPosition(shardIndex, 0),

@@ -1,9 +1,9 @@
 package dev.keymine.engine.rule.worker;
 
 import dev.keymine.common.Compute;
-import dev.keymine.common.Hashes;
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.rule.protocol.FindGroupRows;
+import dev.keymine.engine.shuffle.worker.TupleIndex;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -18,8 +18,7 @@ final class GroupRowFinder {
   private final FindGroupRows.Groups groups;
   private final Map<Integer, Integer> requestIndexByShard = new HashMap<>();
 
-  /** An open-addressing table of group indexes plus one. */
-  private final int[] slots;
+  private final TupleIndex groupIndex;
 
   // By group: the shard of its last returned row, and how many rows of that shard were returned.
   private final int[] lastShardIndexes;
@@ -32,10 +31,8 @@ final class GroupRowFinder {
       requestIndexByShard.put(shardIndex, requestIndexByShard.size());
     }
     // Most rows are in no group, and a sparse table rejects them at the first slot.
-    slots = new int[Math.max(1 << 16, Integer.highestOneBit(groups.count()) * 4)];
-    for (int group = 0; group < groups.count(); group++) {
-      slots[findSlot(groups.lhsCodes(), group)] = group + 1;
-    }
+    int slotCount = Math.max(1 << 16, Integer.highestOneBit(groups.count()) * 4);
+    groupIndex = new TupleIndex(groups.lhsCodes(), groups.count(), slotCount);
     lastShardIndexes = new int[groups.count()];
     shardRowCounts = new int[groups.count()];
   }
@@ -104,7 +101,7 @@ final class GroupRowFinder {
     for (int row = (int) Math.max(0, getStartRowIndex(chunk) - firstRowIndex);
         row < rowCount;
         row++) {
-      int group = slots[findSlot(lhsCodes, row)] - 1;
+      int group = groupIndex.findTuple(lhsCodes, row);
       if (group >= 0) {
         rows = length < rows.length ? rows : Arrays.copyOf(rows, 2 * length);
         rows[length] = chunk.shardIndex();
@@ -118,29 +115,6 @@ final class GroupRowFinder {
       }
     }
     return Arrays.copyOf(rows, length);
-  }
-
-  /**
-   * Returns the slot of the group with the codes at {@code index} of each column, or an empty one.
-   */
-  private int findSlot(long[][] codes, int index) {
-    long hash = 0;
-    for (long[] column : codes) {
-      hash = Hashes.mixBits(hash ^ column[index]);
-    }
-    int slot = (int) hash & (slots.length - 1);
-    while (slots[slot] != 0 && !matchesGroup(codes, index, slots[slot] - 1)) {
-      slot = (slot + 1) & (slots.length - 1);
-    }
-    return slot;
-  }
-
-  private boolean matchesGroup(long[][] codes, int index, int group) {
-    boolean equal = true;
-    for (int column = 0; column < codes.length; column++) {
-      equal &= codes[column][index] == groups.lhsCodes()[column][group];
-    }
-    return equal;
   }
 
   private static long[][] readColumns(Chunk chunk, int[] columnIndexes) {

@@ -98,12 +98,7 @@ public final class LhsRanker {
     SearchSpace space = state.space;
     List<LhsStatistics> singles =
         estimateCounts(
-            Arrays.stream(
-                    space
-                        .getUniverse()
-                        .without(ItemBlock.KEY_BIT)
-                        .minus(space.uniqueColumns())
-                        .toArray())
+            Arrays.stream(space.getRepeatingColumns().toArray())
                 .mapToObj(bit -> space.getEmptySet().with(bit))
                 .toList());
     countExactly(singles, singles.size());

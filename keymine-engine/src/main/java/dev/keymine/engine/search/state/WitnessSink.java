@@ -7,7 +7,6 @@ import dev.keymine.engine.incremental.protocol.ColumnMapping;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.kernel.record.Witnesses;
 import dev.keymine.lattice.ColumnSet;
-import dev.keymine.lattice.ItemBlock;
 import java.util.Arrays;
 
 /**
@@ -34,8 +33,7 @@ public final class WitnessSink {
     this.space = space;
     this.mapping = mapping;
     this.baselines = baselines;
-    ColumnSet repeated =
-        space.getUniverse().without(ItemBlock.KEY_BIT).minus(space.uniqueColumns());
+    ColumnSet repeated = space.getRepeatingColumns();
     ColumnSet roots = repeated;
     for (int bit : repeated.toArray()) {
       roots = roots.minus(space.closures().get(bit).without(bit));

@@ -1,6 +1,7 @@
 package dev.keymine.engine.shuffle.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.runtime.ScratchFile;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.FrequentTuples;
 import dev.keymine.engine.shuffle.protocol.SampleRows;
@@ -8,11 +9,14 @@ import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.kernel.record.Witnesses;
 import dev.keymine.lattice.SetList;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
@@ -47,7 +51,7 @@ public final class RowSample implements CodeSource {
   private final ClusterSession session;
 
   /** Null if the columns are in memory. */
-  private final @Nullable SampleFile file;
+  private final @Nullable ScratchFile file;
 
   private RowSample(
       IntFunction<long[]> codesByColumn,
@@ -55,7 +59,7 @@ public final class RowSample implements CodeSource {
       int rowCount,
       int adjacentPairCount,
       ClusterSession session,
-      @Nullable SampleFile file) {
+      @Nullable ScratchFile file) {
     this.adjacentPairCount = adjacentPairCount;
     this.codesByColumn = codesByColumn;
     this.sampledColumnIndexes = sampledColumnIndexes;
@@ -87,7 +91,8 @@ public final class RowSample implements CodeSource {
       return this;
     }
     int batchSize = (int) Math.max(1, columnCapacity);
-    SampleFile target = new SampleFile(session.context.disk());
+    ScratchFile target = new ScratchFile(session.context.disk());
+    Map<Integer, Long> offsetsByColumn = new HashMap<>();
     try {
       int fullRowCount = 0;
       int fullPairCount = 0;
@@ -98,16 +103,29 @@ public final class RowSample implements CodeSource {
         // The rate alone selects the rows, so every batch has the same ones.
         RowSample batch = fetchRows(session, batchIndexes, targetRowCount);
         for (int columnIndex : batchIndexes) {
-          target.writeColumn(columnIndex, batch.readColumn(columnIndex));
+          long[] codes = batch.readColumn(columnIndex);
+          ByteBuffer bytes = ByteBuffer.allocate(codes.length * Long.BYTES);
+          bytes.asLongBuffer().put(codes);
+          offsetsByColumn.put(columnIndex, target.appendBytes(bytes.array()));
         }
         fullRowCount = batch.rowCount;
         fullPairCount = batch.adjacentPairCount;
       }
       session.statistics.addCount("spilled_sample_columns", columnCount);
+      int codeCount = fullRowCount + 2 * fullPairCount;
+      IntFunction<long[]> readColumn =
+          columnIndex -> {
+            long offset = Objects.requireNonNull(offsetsByColumn.get(columnIndex));
+            long[] codes = new long[codeCount];
+            ByteBuffer.wrap(target.readBytes(offset, codeCount * Long.BYTES))
+                .asLongBuffer()
+                .get(codes);
+            return codes;
+          };
       return new RowSample(
-          target::readColumn, sampledColumnIndexes, fullRowCount, fullPairCount, session, target);
+          readColumn, sampledColumnIndexes, fullRowCount, fullPairCount, session, target);
     } catch (RuntimeException | Error e) {
-      target.deleteFile();
+      target.close();
       throw e;
     }
   }
@@ -115,7 +133,7 @@ public final class RowSample implements CodeSource {
   /** Frees the disk space of a result of {@link #collectFullSample}. */
   public void releaseStorage() {
     if (file != null) {
-      file.deleteFile();
+      file.close();
     }
   }
 

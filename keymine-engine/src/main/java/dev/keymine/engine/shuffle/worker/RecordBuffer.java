@@ -1,11 +1,9 @@
 package dev.keymine.engine.shuffle.worker;
 
+import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.rpc.ByteSlice;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -13,8 +11,6 @@ import java.util.Arrays;
  * needs one buffer, however many reducers there are.
  */
 final class RecordBuffer {
-  static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int SCATTER_BLOCK_SIZE = 1024;
 
@@ -109,7 +105,7 @@ final class RecordBuffer {
   private static void scatterWords(
       long[] source, int start, int count, int[] targets, int offset, byte[] data) {
     for (int i = 0; i < count; i++) {
-      WORDS.set(data, targets[i] + offset, source[start + i]);
+      Words.set(data, targets[i] + offset, source[start + i]);
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.keymine.engine.shuffle.worker;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.kernel.record.RecordLayout;
@@ -135,10 +136,10 @@ final class RecordPartitioner {
         int position = positions[partition];
         positions[partition] = position + wordCount;
         for (int w = 0; w < lastWord; w++) {
-          target[position + w] = (long) RecordBuffer.WORDS.get(data, offset + w * Long.BYTES);
+          target[position + w] = Words.get(data, offset + w * Long.BYTES);
         }
         target[position + lastWord] =
-            (long) RecordBuffer.WORDS.get(data, offset + lastWord * Long.BYTES) & lastWordMask;
+            Words.get(data, offset + lastWord * Long.BYTES) & lastWordMask;
       }
     }
 
@@ -162,8 +163,7 @@ final class RecordPartitioner {
       long mask = RecordLayout.createMask(bits);
       int count = getRowCount();
       for (int i = 0; i < count; i++) {
-        codes[i] =
-            (long) RecordBuffer.WORDS.get(piece.data(), start + i * recordBytes) >>> shift & mask;
+        codes[i] = Words.get(piece.data(), start + i * recordBytes) >>> shift & mask;
       }
     }
   }

@@ -15,7 +15,6 @@ import dev.keymine.engine.shuffle.protocol.RelayBlocks;
 import dev.keymine.engine.shuffle.protocol.RetainRows;
 import dev.keymine.engine.shuffle.protocol.SampleRows;
 import dev.keymine.engine.shuffle.protocol.SendRows;
-import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Relay;
 import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
@@ -33,17 +32,17 @@ public final class ShuffleOperators {
   }
 
   public void registerHandlers(RequestRouter router) {
-    router.register(OpenExchange.class, this::openExchange);
+    router.registerAction(OpenExchange.class, this::openExchange);
     router.register(SendRows.class, this::sendRows);
-    router.register(PushBlock.class, this::receiveBlock);
+    router.registerAction(PushBlock.class, this::receiveBlock);
     Relay relay = new Relay(context.transport());
     router.register(
         RelayBlocks.class, request -> relay.forwardAll(request.reducerIds(), request.blocks()));
     router.register(
         ReadReduceTime.class,
         request -> getExchange(context, request.tag(), request.exchangeId()).getReduceNanos());
-    router.register(CloseExchange.class, this::closeExchange);
-    router.register(RetainRows.class, this::retainRows);
+    router.registerAction(CloseExchange.class, this::closeExchange);
+    router.registerAction(RetainRows.class, this::retainRows);
     router.register(SampleRows.class, this::sampleRows);
     router.register(FindRows.class, this::findRows);
     scopes.registerHandlers(router);
@@ -54,7 +53,7 @@ public final class ShuffleOperators {
     return context.jobs().get(tag, new Exchange.Key(exchangeId), Exchange.class);
   }
 
-  private Acknowledgement openExchange(OpenExchange request) {
+  private void openExchange(OpenExchange request) {
     LongIndex openIds = new LongIndex(request.openIds());
     context
         .jobs()
@@ -72,7 +71,6 @@ public final class ShuffleOperators {
             Exchange.class,
             () -> new Exchange(context.getMemory(request.tag())))
         .reserve(request.expectedBytes());
-    return Acknowledgement.INSTANCE;
   }
 
   private SendRows.Receipt sendRows(SendRows request) {
@@ -85,17 +83,15 @@ public final class ShuffleOperators {
     return new RowSender(context, request, chunks).sendRows();
   }
 
-  private Acknowledgement receiveBlock(PushBlock block) {
+  private void receiveBlock(PushBlock block) {
     getExchange(context, block.tag(), block.exchangeId()).add(block);
-    return Acknowledgement.INSTANCE;
   }
 
-  private Acknowledgement closeExchange(CloseExchange request) {
+  private void closeExchange(CloseExchange request) {
     context.jobs().releaseIf(request.tag(), new Exchange.Key(request.exchangeId())::equals);
-    return Acknowledgement.INSTANCE;
   }
 
-  private Acknowledgement retainRows(RetainRows request) {
+  private void retainRows(RetainRows request) {
     long[] records =
         getExchange(context, request.tag(), request.input().exchangeId())
             .getPartitions(
@@ -108,7 +104,6 @@ public final class ShuffleOperators {
                 createRetainedKey(request.encodingId()),
                 RetainedShard.class,
                 () -> new RetainedShard(context, request, records));
-    return Acknowledgement.INSTANCE;
   }
 
   /** Lists the chunks of some shards of this worker, or throws {@code STATE_LOST}. */

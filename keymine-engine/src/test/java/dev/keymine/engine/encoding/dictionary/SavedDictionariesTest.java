@@ -12,8 +12,8 @@ import dev.keymine.engine.encoding.store.BlockCache;
 import dev.keymine.engine.encoding.store.CacheDirectory;
 import dev.keymine.engine.encoding.values.PackedValues;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.storage.file.SharedDisk;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -89,8 +89,7 @@ class SavedDictionariesTest {
   }
 
   private SavedDictionaries createDictionaries() {
-    CacheDirectory directory =
-        new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1 << 30, true, 64));
+    CacheDirectory directory = new CacheDirectory(new SharedDisk(path), 1 << 30);
     return new SavedDictionaries(
         new BlockCache(new MemoryPool(1 << 20), directory), MAX_HEAP_BYTES);
   }

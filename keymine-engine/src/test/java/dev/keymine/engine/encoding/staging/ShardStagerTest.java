@@ -13,6 +13,7 @@ import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.ShardReader;
@@ -108,7 +109,11 @@ class ShardStagerTest {
               schema,
               columnIndexes,
               ValueHasher.withBits(64),
-              new BlockCache(pool, new CacheDirectory(config)).createScratchStore(),
+              new BlockCache(
+                      pool,
+                      new CacheDirectory(
+                          new SharedDisk(config.cacheDirectory()), config.cacheBytes()))
+                  .createScratchStore(),
               new MemoryAccount(pool),
               MEMORY_BYTES / 8,
               () -> false)

@@ -14,8 +14,8 @@ import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopiedEncoding;
 import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.encoding.values.BitPacking;
-import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.TextEvidence;
 import dev.keymine.testsupport.Prerequisites;
 import java.io.IOException;
@@ -56,7 +56,7 @@ class CacheDescriptorsTest {
 
   @BeforeEach
   void createCache() {
-    directory = new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1L << 30, true, 64));
+    directory = new CacheDirectory(new SharedDisk(path), 1L << 30);
     blocks = new BlockCache(new MemoryPool(1), directory);
   }
 

@@ -11,8 +11,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodedShard;
-import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +53,7 @@ class CacheReadErrorTest {
 
   @BeforeEach
   void openCaches() {
-    directory = new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1L << 30, true, 64));
+    directory = new CacheDirectory(new SharedDisk(path), 1L << 30);
     // The pool holds no block, so every read uses the file.
     blocks = new BlockCache(new MemoryPool(1), directory);
     segments = new SegmentCache(directory);

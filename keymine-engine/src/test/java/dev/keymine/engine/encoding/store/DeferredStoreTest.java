@@ -2,8 +2,8 @@ package dev.keymine.engine.encoding.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,8 +22,7 @@ class DeferredStoreTest {
   @ParameterizedTest
   @ValueSource(ints = {8 << 20, 256 << 20})
   void keepsEveryBlockThroughEvictionsAndABackgroundWrite(int memoryBytes) throws IOException {
-    CacheDirectory directory =
-        new CacheDirectory(new EngineConfig("w", 1, memoryBytes, path, 1L << 30, true, 64));
+    CacheDirectory directory = new CacheDirectory(new SharedDisk(path), 1L << 30);
     MemoryPool pool = new MemoryPool(memoryBytes);
     BlockStore store = new BlockCache(pool, directory).createPersistentStore(Long.MAX_VALUE);
     SplittableRandom random = new SplittableRandom(1);

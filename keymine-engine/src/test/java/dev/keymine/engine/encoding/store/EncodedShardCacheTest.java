@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.engine.encoding.protocol.DonorFilter;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.protocol.ShardContent;
-import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.TextEvidence;
 import java.nio.file.Path;
 import java.util.Map;
@@ -26,9 +26,7 @@ class EncodedShardCacheTest {
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void findsEachOfManyEquallyLongFiles() {
     BlockCache blocks =
-        new BlockCache(
-            new MemoryPool(1 << 20),
-            new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1L << 30, true, 64)));
+        new BlockCache(new MemoryPool(1 << 20), new CacheDirectory(new SharedDisk(path), 1L << 30));
     DonorFilter firstOnly = new DonorFilter(Set.of("night-1"));
     try (EncodedShardCache cache = new EncodedShardCache()) {
       for (int i = 0; i < SHARD_COUNT; i++) {

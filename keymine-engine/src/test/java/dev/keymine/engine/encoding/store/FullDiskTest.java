@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.ScratchFile;
 import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.testsupport.SmallDisk;
@@ -63,8 +62,7 @@ class FullDiskTest {
 
     public static void main(String[] arguments) {
       CacheDirectory directory =
-          new CacheDirectory(
-              new EngineConfig("w", 1, 1 << 20, Path.of(arguments[0]), 1L << 40, true, 64));
+          new CacheDirectory(new SharedDisk(Path.of(arguments[0])), 1L << 40);
       Deque<CacheFile> idleFiles = new ArrayDeque<>();
       directory.addEvictor(() -> {
         CacheFile oldest = idleFiles.poll();

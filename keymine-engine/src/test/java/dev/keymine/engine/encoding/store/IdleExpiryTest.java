@@ -9,8 +9,8 @@ import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.protocol.DonorFilter;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.protocol.ShardContent;
-import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.TextEvidence;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,9 +34,7 @@ class IdleExpiryTest {
   @Test
   void evictsTheOldestIdleColumnsAboveTheLimit() {
     BlockCache blocks =
-        new BlockCache(
-            new MemoryPool(1 << 20),
-            new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1L << 30, true, 64)));
+        new BlockCache(new MemoryPool(1 << 20), new CacheDirectory(new SharedDisk(path), 1L << 30));
     try (EncodedShardCache cache = new EncodedShardCache()) {
       for (int age = 0; age < 4; age++) {
         BlockStore store = blocks.createScratchStore();
@@ -57,9 +55,7 @@ class IdleExpiryTest {
   @Test
   void dropsTheLinksOfIdleSnapshotsToAFileInUse() {
     BlockCache blocks =
-        new BlockCache(
-            new MemoryPool(1 << 20),
-            new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1L << 30, true, 64)));
+        new BlockCache(new MemoryPool(1 << 20), new CacheDirectory(new SharedDisk(path), 1L << 30));
     BlockStore store = blocks.createPersistentStore(Long.MAX_VALUE);
     StoredColumn stored =
         new StoredColumn(COLUMN, store, new BlockStore.Block[] {store.append(new byte[8])});
@@ -89,9 +85,7 @@ class IdleExpiryTest {
     // A regular file in place of the cache's directory makes each write fail with DISK_FULL.
     Files.createFile(path.resolve("encoding"));
     MemoryPool pool = new MemoryPool(1 << 20);
-    BlockCache blocks =
-        new BlockCache(
-            pool, new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1L << 30, true, 64)));
+    BlockCache blocks = new BlockCache(pool, new CacheDirectory(new SharedDisk(path), 1L << 30));
     try (EncodedShardCache cache = new EncodedShardCache()) {
       for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
         BlockStore store = blocks.createPersistentStore(Long.MAX_VALUE);

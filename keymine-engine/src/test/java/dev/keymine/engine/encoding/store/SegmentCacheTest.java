@@ -11,8 +11,8 @@ import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.encoding.values.BitPacking;
-import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.storage.file.SharedDisk;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,7 +123,7 @@ class SegmentCacheTest {
   }
 
   private CacheDirectory createDirectory() {
-    return new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1 << 30, true, 64));
+    return new CacheDirectory(new SharedDisk(path), 1 << 30);
   }
 
   /** Returns the ids of the segments that remain. */
@@ -147,9 +147,7 @@ class SegmentCacheTest {
 
   @Test
   void onlyOtherFilesDisplaceAnActiveCopyAndNeverOneThatAJobReads() {
-    CacheDirectory directory =
-        new CacheDirectory(
-            new EngineConfig("w", 1, 1 << 20, path, SEGMENT_BYTES * 5 / 2, true, 64));
+    CacheDirectory directory = new CacheDirectory(new SharedDisk(path), SEGMENT_BYTES * 5 / 2);
     BlockCache blocks = new BlockCache(new MemoryPool(1 << 20), directory);
     try (SegmentCache segments = new SegmentCache(directory)) {
       directory.addEvictor(segments::evictIdle);

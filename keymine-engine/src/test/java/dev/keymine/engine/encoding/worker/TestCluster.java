@@ -22,13 +22,16 @@ import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.kernel.record.CodeSource;
+import dev.keymine.kernel.region.KernelSelector;
 import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
@@ -118,7 +121,10 @@ final class TestCluster implements Transport, AutoCloseable {
             DirectoryDataRoot.createConfined(directory),
             new ComputePool(2),
             new MemoryPool(settings.memoryBytes()),
-            new JobRegistry());
+            new JobRegistry(),
+            new SharedDisk(config.cacheDirectory()),
+            () -> {},
+            new KernelSelector());
     EncodingOperators operators =
         new EncodingOperators(
             context,
@@ -128,7 +134,7 @@ final class TestCluster implements Transport, AutoCloseable {
             });
     RequestRouter router = new RequestRouter();
     operators.registerHandlers(router);
-    router.register(DropSnapshot.class, operators::dropSnapshot);
+    router.registerAction(DropSnapshot.class, operators::dropSnapshot);
     workers.put(workerId, new Worker(context, operators, router));
     network.addNode(workerId, router);
   }
@@ -272,7 +278,11 @@ final class TestCluster implements Transport, AutoCloseable {
         Path file =
             Files.writeString(getShardFile(id, shardIndex, workerId), table.formatCsv(shardIndex));
         locations.add(new ShardLocation(workerId, file.getFileName().toString()));
-        scan = call(workerId, new ScanShard(TAG, file.getFileName().toString(), table.getSchema()));
+        scan =
+            call(
+                workerId,
+                new ScanShard(
+                    TAG, ShardFile.ofLocalPath(file.getFileName().toString()), table.getSchema()));
       }
       assertThat(scan.rowCount()).isEqualTo(table.shards().get(shardIndex).size());
       shards.add(

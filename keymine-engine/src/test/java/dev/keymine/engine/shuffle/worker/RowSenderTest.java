@@ -15,10 +15,12 @@ import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.record.ShuffleKey;
+import dev.keymine.kernel.region.KernelSelector;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -50,7 +52,10 @@ class RowSenderTest {
             DirectoryDataRoot.createConfined(directory),
             computePool,
             memory,
-            new JobRegistry());
+            new JobRegistry(),
+            new SharedDisk(directory),
+            () -> {},
+            new KernelSelector());
     int[] columnIndexes = {0};
     int[] codeBits = {8};
     StreamPlan stream =

@@ -76,7 +76,7 @@ final class NearDuplicateProber {
     this.state = state;
     this.validator = validator;
     space = state.space;
-    columns = state.universe.without(ItemBlock.KEY_BIT).minus(space.uniqueColumns());
+    columns = space.getRepeatingColumns();
     selectivity = new ProbeSelectivity(state, validator.getEvidence(), job.rowCount);
     determinants.addAll(Collections.nCopies(space.getBitCount(), space.getEmptySet()));
     for (int bit : columns.toArray()) {

@@ -17,7 +17,6 @@ import dev.keymine.engine.search.fingerprint.protocol.ReleaseFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
 import dev.keymine.engine.shuffle.worker.LongIndex;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
-import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Relay;
 import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
@@ -73,7 +72,7 @@ public final class FingerprintOperators {
         FetchFingerprints.Relayed.class,
         envelope -> relay.forwardThrottled(envelope.senderId(), envelope.request()));
     router.register(CheckFingerprints.class, this::checkFingerprints);
-    router.register(ReleaseFingerprints.class, this::releaseFingerprints);
+    router.registerAction(ReleaseFingerprints.class, this::releaseFingerprints);
   }
 
   private SortFingerprints.Receipt sortFingerprints(SortFingerprints request) {
@@ -160,12 +159,11 @@ public final class FingerprintOperators {
     }
   }
 
-  private Acknowledgement releaseFingerprints(ReleaseFingerprints request) {
+  private void releaseFingerprints(ReleaseFingerprints request) {
     context
         .jobs()
         .releaseIf(
             request.tag(),
             key -> key instanceof AttemptKey attempt && attempt.waveId == request.waveId());
-    return Acknowledgement.INSTANCE;
   }
 }

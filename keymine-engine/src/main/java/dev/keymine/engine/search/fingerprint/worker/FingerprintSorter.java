@@ -11,8 +11,6 @@ import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
 import dev.keymine.rpc.ByteSlice;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The sender's work for one plan: sorts the records of its rows, and finds their conflicts. */
@@ -92,21 +90,16 @@ final class FingerprintSorter {
             Math.min(
                 runWordCount / plan.layout().getWordCount(),
                 rowCount / Math.clamp(taskCount, 1, compute.getThreadCount()));
-    Queue<RunBuilder> idleBuilders = new ConcurrentLinkedQueue<>();
-    compute.runAll(
-        taskCount,
-        task -> {
-          RunBuilder builder = idleBuilders.poll();
-          if (builder == null) {
-            builder = new RunBuilder(plan, chunks, Math.max(1, runRecordCount), runMemory);
-          }
-          int end = (int) ((task + 1L) * chunks.size() / taskCount);
-          for (int i = (int) ((long) task * chunks.size() / taskCount); i < end; i++) {
-            builder.addChunk(chunks.get(i));
-          }
-          idleBuilders.add(builder);
-        });
-    List<RunBuilder> builders = List.copyOf(idleBuilders);
+    List<RunBuilder> builders =
+        compute.runWithStates(
+            taskCount,
+            () -> new RunBuilder(plan, chunks, Math.max(1, runRecordCount), runMemory),
+            (builder, task) -> {
+              int end = (int) ((task + 1L) * chunks.size() / taskCount);
+              for (int i = (int) ((long) task * chunks.size() / taskCount); i < end; i++) {
+                builder.addChunk(chunks.get(i));
+              }
+            });
     compute.runAll(builders.size(), i -> builders.get(i).finishRuns());
     for (RunBuilder builder : builders) {
       runs.addAll(builder.finishRuns());

@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** One execution of {@link CompareMinorityRows}. Thread-safe. */
@@ -85,7 +84,7 @@ final class MinorityRowComparer {
             columnIndexes,
             request.digestColumnIndexes(),
             request.groups().nullsDistinct());
-    int addedCount = copyWitnesses(pairs, agreeSets::add, witnesses);
+    int addedCount = witnesses.addAll(pairs, agreeSets::add);
     setCount.addAndGet(addedCount);
     memory.reserve((long) BYTES_PER_SET_WORD * pairs.agreeSets().length * addedCount);
   }
@@ -100,21 +99,7 @@ final class MinorityRowComparer {
       maximal.add(ColumnSet.read(maximalSets, i));
     }
     Witnesses.Builder kept = new Witnesses.Builder(maximalSets.length);
-    var _ = copyWitnesses(all, set -> maximal.contains(new ColumnSet(set)), kept);
+    kept.addAll(all, set -> maximal.contains(new ColumnSet(set)));
     return new Comparison(kept.build(), setCount.get() <= request.setLimit(), rowCount);
-  }
-
-  /** Returns the number of witnesses whose agree set {@code filter} has accepted. */
-  private static int copyWitnesses(
-      Witnesses source, Predicate<long[]> filter, Witnesses.Builder target) {
-    int count = 0;
-    for (int i = 0; i < source.size(); i++) {
-      long[] agreeSet = ColumnSet.read(source.agreeSets(), i).words();
-      if (filter.test(agreeSet)) {
-        target.addWitness(agreeSet, source.firstDigests()[i], source.secondDigests()[i]);
-        count++;
-      }
-    }
-    return count;
   }
 }

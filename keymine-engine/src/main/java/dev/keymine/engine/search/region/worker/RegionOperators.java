@@ -10,7 +10,6 @@ import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.kernel.region.RegionRound;
 import dev.keymine.kernel.region.RoundResult;
 import dev.keymine.kernel.region.RoundTask;
-import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,14 +31,13 @@ public final class RegionOperators {
   }
 
   public void registerHandlers(RequestRouter router) {
-    router.register(StoreTask.class, tasks::storeTask);
+    router.registerAction(StoreTask.class, tasks::storeTask);
     router.register(ValidateRows.class, this::validateRows);
-    router.register(StopRounds.class, this::stopRounds);
+    router.registerAction(StopRounds.class, this::stopRounds);
   }
 
-  private Acknowledgement stopRounds(StopRounds request) {
+  private void stopRounds(StopRounds request) {
     runningRounds.forEach((stopped, key) -> stopped.compareAndSet(false, key.equals(request)));
-    return Acknowledgement.INSTANCE;
   }
 
   private RoundResult validateRows(ValidateRows request) {

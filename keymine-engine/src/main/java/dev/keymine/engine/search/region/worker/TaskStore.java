@@ -7,12 +7,12 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Memory;
 import dev.keymine.engine.runtime.JobRegistry;
+import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.search.region.protocol.StoreTask;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.lattice.PackedSets;
-import dev.keymine.rpc.Acknowledgement;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +23,7 @@ final class TaskStore {
   private final WorkerContext context;
 
   private static final class StoredTask implements JobRegistry.Resource {
-    private final Memory memory;
+    private final MemoryAccount memory;
 
     @GuardedBy("this")
     private @Nullable StoreTask newest;
@@ -33,13 +33,10 @@ final class TaskStore {
     private final Map<Integer, PackedSets> fragments = new TreeMap<>();
 
     @GuardedBy("this")
-    private long reservedBytes;
-
-    @GuardedBy("this")
     private boolean released;
 
     StoredTask(Memory memory) {
-      this.memory = memory;
+      this.memory = new MemoryAccount(memory);
     }
 
     synchronized void offerTask(StoreTask request) {
@@ -51,9 +48,7 @@ final class TaskStore {
         newest = request;
       }
       if (!fragments.containsKey(request.fragmentIndex())) {
-        long bytes = request.sets().countBytes();
-        memory.reserve(bytes);
-        reservedBytes += bytes;
+        memory.reserve(request.sets().countBytes());
         fragments.put(request.fragmentIndex(), request.sets());
       }
     }
@@ -84,8 +79,7 @@ final class TaskStore {
     @GuardedBy("this")
     private void removeFragments() {
       fragments.clear();
-      memory.release(reservedBytes);
-      reservedBytes = 0;
+      memory.release(memory.getReservedBytes());
     }
   }
 
@@ -93,7 +87,7 @@ final class TaskStore {
     this.context = context;
   }
 
-  Acknowledgement storeTask(StoreTask request) {
+  void storeTask(StoreTask request) {
     context
         .jobs()
         .getOrCreate(
@@ -103,7 +97,6 @@ final class TaskStore {
             () -> new StoredTask(context.getMemory(request.tag())))
         .offerTask(request);
     Futures.runForEach(request.listSubtrees(), request.fanout(), this::forwardTask);
-    return Acknowledgement.INSTANCE;
   }
 
   /** Returns the task that {@code request} holds or names, or throws {@code STATE_LOST}. */

@@ -7,6 +7,7 @@ import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.witness.protocol.FindWitnesses;
 import dev.keymine.lattice.CandidateSampler;
 import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -58,7 +59,8 @@ public final class MaximalWitnessSearch {
 
   private final JobContext job;
   private final SearchState state;
-  private final WitnessClient client;
+  private final EncodedTable table;
+  private final StageRunner stages;
   private final ColumnSet columns;
   private final ColumnSet preferredColumns;
   private final ColumnSet identifiers;
@@ -94,8 +96,9 @@ public final class MaximalWitnessSearch {
     this.identifiers = identifiers;
     this.job = job;
     this.state = state;
-    client = new WitnessClient(job, table, stages, state);
-    columns = client.columns;
+    this.table = table;
+    this.stages = stages;
+    columns = state.space.getRepeatingColumns();
     determinants =
         new ArrayList<>(Collections.nCopies(state.space.getBitCount(), state.space.getEmptySet()));
     ColumnSet preferred = state.space.getEmptySet();
@@ -208,7 +211,7 @@ public final class MaximalWitnessSearch {
     List<FindWitnesses.Query> queries = new ArrayList<>();
     draws.forEach(draw -> queries.add(draw.query));
     boolean[] close = new boolean[draws.size()];
-    for (FindWitnesses.Reply reply : client.runQueries(queries, maxRowCount)) {
+    for (FindWitnesses.Reply reply : runQueries(queries, maxRowCount)) {
       for (int i = 0; i < reply.queryIndexes().length; i++) {
         Draw draw = draws.get(reply.queryIndexes()[i]);
         draw.target.unrefutedLhsList.remove(draw.query.lhs());
@@ -229,5 +232,35 @@ public final class MaximalWitnessSearch {
     return columns.size() - agreeSet.size()
         <= Math.clamp(
             columns.size() / COLUMNS_PER_DIFFERENCE, MIN_DIFFERENCE_LIMIT, MAX_DIFFERENCE_LIMIT);
+  }
+
+  /**
+   * Runs {@code queries} on at most {@code maxRowCount} rows of each worker, and adds the witnesses
+   * to the cover.
+   */
+  private List<FindWitnesses.Reply> runQueries(List<FindWitnesses.Query> queries, int maxRowCount) {
+    int[] columnIndexes = state.space.getRepresentatives(columns, table.getEncoding());
+    List<FindWitnesses.Reply> replies =
+        job.statistics.measureTime(
+            "witness_microseconds",
+            () ->
+                stages.queryTable(shardIndexes ->
+                    new FindWitnesses(
+                        job.tag,
+                        table.getDataId(),
+                        shardIndexes,
+                        columns,
+                        columnIndexes,
+                        table.getCodeBits(columnIndexes),
+                        job.options.nullsDistinct(),
+                        Math.min(maxRowCount, job.config.witnessRowCount()),
+                        queries)));
+    job.statistics.addCount("witness_queries", queries.size());
+    SetList agreeSets = new SetList(columns.words().length);
+    for (FindWitnesses.Reply reply : replies) {
+      reply.agreeSets().forEach(agreeSet -> agreeSets.add(agreeSet.words()));
+    }
+    state.addAgreeSets(agreeSets.toArrays());
+    return replies;
   }
 }

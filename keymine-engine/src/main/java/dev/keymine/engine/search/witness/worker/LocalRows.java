@@ -21,15 +21,18 @@ final class LocalRows {
 
   private static final int HASHED_ROWS_PER_TASK = 1 << 16;
 
-  private final ColumnSet columns;
+  final ColumnSet columns;
 
   /** {@code planes[bit][i][row]} is byte {@code i} of a code. */
   private final byte[][][] planes;
 
   private final long[] rowHashes;
 
-  /** The first row of each row hash, and one row that repeats a hash, which refutes keys. */
-  private final int[] distinctRows;
+  /**
+   * The first row of each row hash, and one row that repeats a hash, which refutes keys. Ascending,
+   * and not to be modified.
+   */
+  final int[] distinctRows;
 
   /** Reads the first {@code rowCount} rows of {@code chunks}. */
   LocalRows(FindWitnesses request, List<Chunk> chunks, int rowCount, Compute compute) {
@@ -50,15 +53,6 @@ final class LocalRows {
       byteCount += getPlaneCount(request, i);
     }
     return byteCount;
-  }
-
-  ColumnSet getColumns() {
-    return columns;
-  }
-
-  /** Returns row indexes in ascending order. The caller must not modify them. */
-  int[] getDistinctRows() {
-    return distinctRows;
   }
 
   /** Writes the hash of {@code set} for each of the first {@code count} of {@code rows}. */

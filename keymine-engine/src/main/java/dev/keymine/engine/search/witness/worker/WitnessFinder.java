@@ -53,8 +53,8 @@ final class WitnessFinder {
 
   WitnessFinder(LocalRows table) {
     this.table = table;
-    lhs = table.getColumns();
-    int capacity = table.getDistinctRows().length;
+    lhs = table.columns;
+    int capacity = table.distinctRows.length;
     rows = new int[capacity];
     lhsHashes = new long[capacity];
     extendedHashes = new long[capacity];
@@ -92,10 +92,10 @@ final class WitnessFinder {
    */
   private Set<ColumnSet> findCloseSets(ColumnSet agreeSet) {
     Set<ColumnSet> sets = new LinkedHashSet<>(List.of(agreeSet));
-    int columnCount = table.getColumns().size();
+    int columnCount = table.columns.size();
     int differenceCount = columnCount - agreeSet.size();
     if (differenceCount <= MAX_CLOSE_DIFFERENCE_COUNT
-        && !agreeSet.with(rhsBit).containsAll(table.getColumns())) {
+        && !agreeSet.with(rhsBit).containsAll(table.columns)) {
       for (int row : new int[] {firstWitnessRow, secondWitnessRow}) {
         int[] closeRows =
             table.listCloseRows(
@@ -112,7 +112,7 @@ final class WitnessFinder {
   private boolean selectViolatingRows(ColumnSet columns) {
     lhs = columns;
     rowCount = rows.length;
-    System.arraycopy(table.getDistinctRows(), 0, rows, 0, rowCount);
+    System.arraycopy(table.distinctRows, 0, rows, 0, rowCount);
     table.computeHashes(lhs, rows, rowCount, extendedHashes);
     return retainViolatingRows();
   }
@@ -123,7 +123,7 @@ final class WitnessFinder {
    */
   private void extendLhs(ColumnSet columns) {
     ColumnSet extended = lhs.union(columns);
-    if (columns.size() < table.getColumns().size() - extended.size()) {
+    if (columns.size() < table.columns.size() - extended.size()) {
       System.arraycopy(lhsHashes, 0, extendedHashes, 0, rowCount);
       table.addHashes(columns, 1, rows, rowCount, extendedHashes);
     } else {

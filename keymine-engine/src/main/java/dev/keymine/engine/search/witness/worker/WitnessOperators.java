@@ -12,9 +12,6 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,16 +82,12 @@ public final class WitnessOperators {
       LocalRows table,
       Compute compute) {
     int[] indexes = listOpenQueries(witnesses);
-    Queue<WitnessFinder> idleFinders = new ConcurrentLinkedQueue<>();
-    compute.runAll(
+    compute.runWithStates(
         indexes.length,
-        i -> {
-          WitnessFinder finder =
-              Objects.requireNonNullElseGet(idleFinders.poll(), () -> new WitnessFinder(table));
-          witnesses[indexes[i]] =
-              finder.findWitness(queries.get(indexes[i]), witnesses[indexes[i]]);
-          idleFinders.add(finder);
-        });
+        () -> new WitnessFinder(table),
+        (finder, i) ->
+            witnesses[indexes[i]] =
+                finder.findWitness(queries.get(indexes[i]), witnesses[indexes[i]]));
   }
 
   private static FindWitnesses.Reply createReply(WitnessFinder.@Nullable Witness[] witnesses) {
