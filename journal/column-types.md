@@ -34,7 +34,7 @@ A refusal now quotes a value. The owner of a job sees its status even after losi
 
 Equality of text must need no declaration, but `day = '2027/01/10'` on ISO dates must not silently select nothing. The test is one-sided: answer "unequal" only where no notation could make the two equal.
 
-- Text without a digit equals no number or time. So `n/a` remains an orphan, while `1,000` is refused.
+- In a join, text without a digit equals no number or time. So `n/a` remains an orphan, while `1,000` is refused. A condition applies this only to times; see below.
 - A literal beside a plain date is refused if it has the digits of a day and a year. One beside a plain number is refused if it has no letter and the same significant digits.
 - A quoted number is text, so `'01234'` differs from `1234`. For a directory, where Spark infers numbers, that case is refused.
 
@@ -44,6 +44,19 @@ Equality of text must need no declaration, but `day = '2027/01/10'` on ISO dates
 - Booleans were not plain values at first. The comparison with DuckDB then refused `order by flag` on CSV.
 - A 128-bit integer of Polars was listed as a Parquet decimal of 39 digits. pyarrow read it correctly, but DuckDB read 255 as 1.8e19. Listings now have it as text.
 - `code IN (...)` created a string for each value and literal, and took 1.36 s against 1.20 s. A test of the first byte removed that.
+
+## What an independent test found
+
+| Fault | Cause | Fix |
+|---|---|---|
+| `deleted = 0` selected nothing on `true` and `false`, which 0.4.0 refused | "Text without a digit equals no number" is false for booleans | An unquoted number again needs a column of numbers. Exempting only `true` and `false` would have left `t`, `Y` and `no`. A join refuses `true` and `false` |
+| `M/d/y` read `1/7/27` as the year 27, and `YYYY-'W'ww-e` had US weeks | Only `yy` was reduced, and weeks follow the locale | `y` reads two or four digits. Weeks are refused, since ISO weeks would be a guess too |
+| `time:HH:MM`, `yyyy-MM-DD` and `ss.n` were accepted (found in the review of the previous row) | They parse what they format. `HH:MM` read `10:05` as 10:00 in May | The letters are checked as well: no field of a date in a time, no repeated letter, no `D` with `M`, and no `n` |
+| Local INT96 ignored a declared zone, and matched no row of its INT64 copy | INT96 was always UTC | The Arrow schema decides. Letting a declaration shift any INT96 would have moved Spark's instants under a contract that is meant for CSV |
+| `text` made valid rows orphans against doubles and decimals | The typed side was printed, as `5.0`, and compared as bytes | Declared text is read in the other column's kind, and only integers can be declared text in a join |
+| A literal on a floating-point column ignored the declared notation | That case had a parser of its own | It uses the common one |
+| A contract's `left.a` overrode a job's `a`, and a self-join dropped `right.a` | Declarations were merged by key, and a table has one schema | The job's name replaces the qualified ones. Two types for one column are refused |
+| The contract of `foreign-keys`, and the command that `check` prints under `--where`, lacked the types | Neither was given them | Both repeat the types that they need |
 
 ## Cost
 

@@ -21,6 +21,9 @@ No option below was timed, since all are a few comparisons; they were judged by 
 no longer rebuilds. It reads no report, so a lost file cannot block it. A baseline is clear only under the conditions in docs/upgrades.md. The condition of a single set of limits is W106: there a lenient contract passed
 the loss that a strict one failed. Of the eleven series in the fixture `series-histories`, four get a baseline, and seven are disputed. Porting the old selection was rejected, because its answer is the guess that this change removes.
 
+At first only the latest check counted. A tester's history of 100 rows, 200 with a broken key, and 100 again had passed on 0.4.0, so the migration adopted the loss. It now also replays the stored checks
+through `SeriesRecord`, and disputes a series whose replay ends on another baseline.
+
 The readers of a baseline that only a report of 0.3.0 names are copied to its job once (`CheckReportMigration`), in the background or at the first read. Until then the report is not served.
 
 **Cost.** Every contract with the rule needs an edit. A user who ever changed the limits runs `series set` once. A night that is loaded again with fewer rows, after an oversized load passed, fails until it is accepted:

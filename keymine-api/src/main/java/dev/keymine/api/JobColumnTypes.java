@@ -2,6 +2,8 @@ package dev.keymine.api;
 
 import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.api.join.TableReference;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.storage.expression.ColumnTypes;
 import dev.keymine.storage.expression.Condition;
 import dev.keymine.storage.spi.Snapshot;
@@ -24,8 +26,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobColumnTypes {
   private static final String OWN_NAME = "left";
+  private static final String OTHER_NAME = "right";
 
   private JobColumnTypes() {}
+
+  /**
+   * Returns a contract's types and the job's, whose {@code COLUMN} replaces {@code TABLE.COLUMN}.
+   */
+  public static Map<String, String> mergeTypes(
+      @Nullable RuleTask task, Map<String, String> contractTypes, Map<String, String> jobTypes) {
+    Set<String> tableNames = new LinkedHashSet<>(List.of(OWN_NAME));
+    if (task != null) {
+      task.listReferencingRules()
+          .forEach(rule -> tableNames.addAll(listNames(Objects.requireNonNull(rule.references()))));
+    }
+    Map<String, String> merged = new TreeMap<>(contractTypes);
+    tableNames.forEach(
+        table -> jobTypes.keySet().forEach(name -> merged.remove(table + "." + name)));
+    merged.putAll(jobTypes);
+    return ColumnTypes.checkTypes(merged);
+  }
 
   /** Returns the {@code schema} of the job's own table, with the types that conditions can use. */
   public static TableSchema declareTypes(JobOptions options, TableSchema schema) {
@@ -45,6 +65,7 @@ public final class JobColumnTypes {
         Stream.concat(Stream.of(snapshots.own()), snapshots.referenced().stream()).toList()) {
       List<String> tableNames = listTableNames(options, snapshot.name(), snapshots.own().name());
       List<String> names = snapshot.schema().listNames();
+      names.forEach(name -> checkSingleType(options.columnTypes(), tableNames, name));
       columnNames.addAll(names);
       tableNames.forEach(table -> names.forEach(name -> unusedNames.remove(table + "." + name)));
       declared.add(
@@ -57,9 +78,41 @@ public final class JobColumnTypes {
     return new JobSnapshots(declared.getFirst(), declared.subList(1, declared.size()));
   }
 
+  /** A table has one schema, even if the job has several {@code tableNames} for it. */
+  private static void checkSingleType(
+      Map<String, String> types, List<String> tableNames, String columnName) {
+    List<String> keys =
+        new ArrayList<>(
+            tableNames.stream()
+                .map(table -> table + "." + columnName)
+                .distinct()
+                .filter(types::containsKey)
+                .toList());
+    // In a self-join, COLUMN declares the side that has no TABLE.COLUMN.
+    if (tableNames.containsAll(List.of(OWN_NAME, OTHER_NAME))
+        && types.containsKey(columnName)
+        && keys.contains(OWN_NAME + "." + columnName)
+            != keys.contains(OTHER_NAME + "." + columnName)) {
+      keys.add(columnName);
+    }
+    if (keys.stream().map(types::get).distinct().count() > 1) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s declare two types for one column of one table".formatted(String.join(" and ", keys)));
+    }
+  }
+
   /** Returns the types of the columns of {@code where}, which selects files of the first table. */
   public static Map<String, String> selectForFilter(JobOptions options, @Nullable String where) {
     return selectTypes(options.columnTypes(), List.of(OWN_NAME), listColumnNames("--where", where));
+  }
+
+  /** Returns the declarations of {@link #selectForFilter} in the form {@code left.COLUMN=TYPE}. */
+  public static List<String> formatFilterTypes(JobOptions options, @Nullable String where) {
+    return selectForFilter(options, where).entrySet().stream()
+        .map(entry -> OWN_NAME + "." + entry.getKey() + "=" + entry.getValue())
+        .sorted()
+        .toList();
   }
 
   /**
@@ -72,9 +125,12 @@ public final class JobColumnTypes {
     TableReference reference = rule.references();
     if (reference != null) {
       names.addAll(rule.lhs());
-      String prefix = reference.snapshot() == null ? "" : reference.snapshot() + ".";
-      selectTypes(types, listNames(reference), reference.columns())
-          .forEach((name, type) -> selected.put(prefix + name, type));
+      if (reference.snapshot() == null) {
+        names.addAll(reference.columns());
+      } else {
+        selectTypes(types, listNames(reference), reference.columns())
+            .forEach((name, type) -> selected.put(reference.snapshot() + "." + name, type));
+      }
     }
     String ownPrefix =
         types.keySet().stream().anyMatch(name -> name.startsWith(OWN_NAME + "."))
@@ -114,7 +170,7 @@ public final class JobColumnTypes {
     for (Rule rule : task.listReferencingRules()) {
       TableReference reference = Objects.requireNonNull(rule.references());
       if (name.equals(Objects.requireNonNullElse(reference.snapshot(), ownName))) {
-        names.addAll(task.contract() == null ? List.of("right") : List.of());
+        names.addAll(task.contract() == null ? List.of(OTHER_NAME) : List.of());
         names.addAll(listNames(reference));
       }
     }

@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -30,6 +33,8 @@ class ColumnTypeCommandsTest {
     fixture = ClusterFixture.start(directory);
     createTable("orders", ORDERS);
     createTable("calendar", "day,name\n1/8/2027,Friday\n1/9/2027,Saturday\n");
+    createTable("visits", "id,day\n1,31.12.26\n2,01.01.27\n3,01.01.27\n");
+    createTable("days", "day,name\n12/31/2026,a\n1/1/2027,b\n");
     createTable("departures", "id,loaded\n1,2026-03-01 10:00:00\n2,n/a\n");
     createTable("scans", "code,scanned\n7,2026-03-01T09:00:00Z\n");
   }
@@ -161,6 +166,93 @@ class ColumnTypeCommandsTest {
                 .parseOutput()
                 .getObjects("items"))
         .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exportsTheTypesOfAForeignKey(boolean onCluster) throws IOException {
+    String days = "days=" + getTable("days", onCluster);
+    String exported =
+        runCommand(
+                List.of("foreign-keys", getTable("visits", onCluster), days, "--format=contract"),
+                DAY_FIRST,
+                "--column-type=days.day=date:M/d/yyyy")
+            .assertSuccess();
+    Path contract = Files.writeString(directory.resolve("exported.yml"), exported);
+    assertThat(exported).contains("\n  - {columns: [\"day\"]");
+    fixture
+        .runCommand(
+            "check", getTableArgument("visits", onCluster), "--contract", contract, "--table", days)
+        .assertSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"double", "decimal(9, 2)", "bigint"})
+  void countsOnlyUnreadableTextAsOrphans(String type) throws Exception {
+    Path codes = Files.writeString(directory.resolve("codes.csv"), "v,x\n5,a\n6,b\nA7,c\n");
+    Path numbers = directory.resolve("numbers.parquet");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute("COPY (SELECT unnest([5, 6])::%s AS v) TO '%s'".formatted(type, numbers));
+    }
+    List<String> join = List.of("join", codes.toString(), numbers.toString(), "--on=v", "--json");
+    assertRefusal(runCommand(join), "'A7'");
+    assertThat(countResultRows(join, "--column-type=left.v=text")).isEqualTo(2);
+    assertThat(countResultRows(join, "--column-type=v=text")).isEqualTo(2);
+  }
+
+  @Test
+  void refusesToJoinBooleansWithNumbers() throws IOException {
+    Path flags = Files.writeString(directory.resolve("flags.csv"), "id,x\ntrue,a\nfalse,b\n");
+    assertRefusal(
+        runCommand(
+            List.of("join", flags.toString(), getTable("orders", false), "--on=id"),
+            "--column-type=right.id=integer"),
+        "'true'");
+  }
+
+  @Test
+  void overridesAQualifiedTypeOfAContract() throws IOException {
+    Path contract =
+        Files.writeString(
+            directory.resolve("overridden.yml"),
+            """
+            column_types: {left.day: text}
+            keys: [{columns: [id], where: "day > '01.01.27'"}]
+            """);
+    List<String> check = List.of("check", getTable("orders", false), "--contract=" + contract);
+    assertThat(runCommand(check).exitStatus()).isEqualTo(4);
+    runCommand(check, DAY_FIRST).assertSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"left.day", "day"})
+  void refusesTwoTypesForAColumnOfASelfJoin(String leftName) {
+    String table = getTable("orders", false);
+    assertRefusal(
+        runCommand(
+            List.of("join", table, table, "--on=day"),
+            "--column-type=" + leftName + "=date:dd.MM.yy",
+            "--column-type=right.day=date:yy.MM.dd"),
+        "two types");
+  }
+
+  @Test
+  void repeatsTheTypeOfAFilterInAListing() throws IOException {
+    Path table = directory.resolve("loads");
+    Shipments.writeShard(table.resolve("day=31122026/0.csv"), "id,z\n1,\n");
+    Shipments.writeShard(table.resolve("day=01022027/0.csv"), "id,z\n2,\n");
+    Path contract = Files.writeString(directory.resolve("loads.yml"), "not_null: [z]");
+    String output =
+        runCommand(
+                List.of("check", table.toString(), "--contract=" + contract),
+                "--where=day>=15012027",
+                "--column-type=day=date:ddMMyyyy")
+            .output();
+    String command = output.replaceAll("(?s).*keymine (violations [^\n]*).*", "$1");
+    assertThat(fixture.runCommand((Object[]) command.replace("'", "").split(" ")).assertSuccess())
+        .contains("01022027")
+        .doesNotContain("31122026");
   }
 
   @Test

@@ -23,7 +23,14 @@ class ExportSchemaTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"dbo.customers.csv", "customers.europe.parquet"})
+  @ValueSource(
+      strings = {
+        "dbo.customers.csv",
+        "customers.europe.parquet",
+        "dbo.2024_orders.csv",
+        "dbo.metadata.csv",
+        "dbo.zip.csv"
+      })
   void refusesAnExportWithAnAmbiguousTableName(String fileName) throws SQLException {
     Path customers = writeTable(fileName, CUSTOMERS);
     Path orders = writeTable("orders.csv", ORDERS.formatted("int4"));
@@ -37,7 +44,12 @@ class ExportSchemaTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"customers.2027-01-08.csv.gz", "customers.snappy.parquet"})
+  @ValueSource(
+      strings = {
+        "customers.2027-01-08.csv.gz",
+        "customers.snappy.parquet",
+        "customers.20270108T0900Z.csv"
+      })
   void omitsDatesAndExtensionsFromTheTableName(String fileName) throws SQLException {
     assertThat(runExport("profile", writeTable(fileName, CUSTOMERS), "--format=sql"))
         .contains("ALTER TABLE \"customers\" ADD PRIMARY KEY");

@@ -51,6 +51,7 @@ class SeriesMigrationTest {
     "format-3, true, shipments ana 103 []",
     "format-4, false, shipments ana 103 []",
     "format-4, true, shipments ana 103 []",
+    "unnoticed-loss, true, 'grown admin disputed [200, 100]'",
     "failed-row-count-change, true, 'shipments admin disputed [100, 70]'",
     "two-failed-row-count-changes, true, 'shipments admin disputed [70, 70]'"
   })

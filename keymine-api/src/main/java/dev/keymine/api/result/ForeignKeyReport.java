@@ -1,6 +1,7 @@
 package dev.keymine.api.result;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * The inclusions among some tables.
@@ -17,7 +18,8 @@ public record ForeignKeyReport(
       String snapshot,
       long rowCount,
       List<String> omittedColumns,
-      List<StructField> structFields) {}
+      List<StructField> structFields,
+      Map<String, String> columnTypes) {}
 
   /** A column that is the field of a struct. {@code path} has the outermost name first. */
   public record StructField(String column, List<String> path) {}

@@ -125,7 +125,7 @@ public final class CheckCommand extends BaseCommand {
                 ? result.report().format()
                 : CheckText.formatSummary(
                         result.report(),
-                        listing -> job.listTableArguments(getCommandLine(), listing))
+                        listing -> job.listTableArguments(getCommandLine(), options, listing))
                     .stripTrailing());
     return result.getExitStatus();
   }

@@ -1,5 +1,6 @@
 package dev.keymine.cli.profile;
 
+import dev.keymine.api.JobColumnTypes;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.RuleSettings;
 import dev.keymine.api.result.RuleReport;
@@ -58,7 +59,7 @@ final class RuleJobOptions {
    * Returns those of the command's arguments that name the table of {@code listing}, and the
    * cluster that has it.
    */
-  List<String> listTableArguments(CommandLine command, JsonObject listing) {
+  List<String> listTableArguments(CommandLine command, JobOptions options, JsonObject listing) {
     List<String> arguments =
         new ArrayList<>(snapshotName == null ? patterns : List.of("--snapshot", snapshotName));
     CommandSpec tableOptions = CommandSpec.forAnnotatedObject(new ClientOptions());
@@ -83,6 +84,8 @@ final class RuleJobOptions {
                 .forEach(value -> arguments.add(option.longestName() + "=" + value));
           }
         });
+    JobColumnTypes.formatFilterTypes(options, submit.findFilter())
+        .forEach(type -> arguments.add(FileSetOptions.COLUMN_TYPE_OPTION + "=" + type));
     return arguments;
   }
 

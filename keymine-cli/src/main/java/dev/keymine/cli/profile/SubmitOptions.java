@@ -60,6 +60,11 @@ final class SubmitOptions {
     return clientOptions.hasConfigOption();
   }
 
+  /** Returns the condition of {@code --where}. */
+  @Nullable String findFilter() {
+    return inputOptions.toInputOptions().table().where();
+  }
+
   /** Runs the job on the files of {@code patterns}. The snapshots that its task names are paths. */
   RuleReport runLocally(
       List<String> patterns,

@@ -128,7 +128,13 @@ final class ForeignKeyText {
   /** Returns the export of the {@code top} best references, or of all for 0. */
   static ForeignKeyExport createExport(JsonObject report, int top) {
     Map<ForeignKeyExport.Column, List<String>> fieldPaths = new HashMap<>();
+    Map<ForeignKeyExport.Column, String> columnTypes = new HashMap<>();
     for (JsonObject table : report.getObjects("tables")) {
+      JsonObject types = table.getObject("column_types");
+      for (String name : types.keySet()) {
+        columnTypes.put(
+            new ForeignKeyExport.Column(table.getString("name"), name), types.getString(name));
+      }
       for (JsonObject field : table.getObjects("struct_fields")) {
         fieldPaths.put(
             new ForeignKeyExport.Column(table.getString("name"), field.getString("column")),
@@ -141,7 +147,8 @@ final class ForeignKeyText {
             .limit(top == 0 ? Long.MAX_VALUE : top)
             .map(item -> createReference(report, item))
             .toList(),
-        fieldPaths);
+        fieldPaths,
+        columnTypes);
   }
 
   private static ForeignKeyExport.Reference createReference(JsonObject report, JsonObject item) {

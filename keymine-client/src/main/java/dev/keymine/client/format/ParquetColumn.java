@@ -109,7 +109,7 @@ record ParquetColumn(
     boolean needsNanos = StoredForm.NEEDS_NANOSECONDS.isIn(forms);
     StoredForm overflow =
         needsNanos ? StoredForm.EXCEEDS_NANOSECONDS : StoredForm.EXCEEDS_MICROSECONDS;
-    if (!StoredForm.INT64_TIMESTAMP.isIn(forms) || overflow.isIn(forms)) {
+    if ((isUtc && !StoredForm.INT64_TIMESTAMP.isIn(forms)) || overflow.isIn(forms)) {
       return new ParquetColumn(
           Types.optional(PrimitiveTypeName.INT96), ParquetColumn::convertToInt96);
     }

@@ -10,13 +10,10 @@ final class ColumnTypeJson {
 
   private ColumnTypeJson() {}
 
-  /** Reads the field of each of {@code parents}. A later declaration replaces an earlier one. */
-  static Map<String, String> decodeTypes(JsonObject... parents) {
+  static Map<String, String> decodeTypes(JsonObject parent) {
     Map<String, String> types = new TreeMap<>();
-    for (JsonObject parent : parents) {
-      JsonObject field = parent.getObject(FIELD_NAME);
-      field.keySet().forEach(name -> types.put(name, field.getString(name)));
-    }
+    JsonObject field = parent.getObject(FIELD_NAME);
+    field.keySet().forEach(name -> types.put(name, field.getString(name)));
     return ColumnTypes.checkTypes(types);
   }
 

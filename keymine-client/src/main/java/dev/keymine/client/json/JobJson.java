@@ -1,9 +1,11 @@
 package dev.keymine.client.json;
 
+import dev.keymine.api.JobColumnTypes;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.JobStatistics;
 import dev.keymine.api.JobView;
+import dev.keymine.api.RuleTask;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +111,7 @@ public final class JobJson {
             "foreign_keys",
             "tables",
             ColumnTypeJson.FIELD_NAME);
+    RuleTask task = RuleTaskJson.decodeTask(options);
     return new JobOptions(
             options.getInt("max_lhs", 0, -1),
             options.getLong("timeout_millis", 1, MAX_TIMEOUT_MILLIS, 0),
@@ -118,8 +121,12 @@ public final class JobJson {
             !RuleTaskJson.skipsNulls(options) && NullSemantics.isDistinct(options),
             options.getEnum("priority", JobOptions.Priority.NORMAL),
             options.getInt("reducers", 1, 0))
-        .withTask(RuleTaskJson.decodeTask(options))
-        .withColumnTypes(ColumnTypeJson.decodeTypes(options.getObject("contract"), options))
+        .withTask(task)
+        .withColumnTypes(
+            JobColumnTypes.mergeTypes(
+                task,
+                ColumnTypeJson.decodeTypes(options.getObject("contract")),
+                ColumnTypeJson.decodeTypes(options)))
         .withPrevious(options.hasValue("previous") ? options.getString("previous") : null);
   }
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -13,9 +14,13 @@ import java.util.stream.Stream;
  * Foreign keys as PostgreSQL constraints, dbt tests, a contract or a Mermaid diagram.
  *
  * @param fieldPaths for each column that is the field of a struct, its path
+ * @param columnTypes the declared types under which the references were counted
  */
 public record ForeignKeyExport(
-    List<String> tables, List<Reference> references, Map<Column, List<String>> fieldPaths) {
+    List<String> tables,
+    List<Reference> references,
+    Map<Column, List<String>> fieldPaths,
+    Map<Column, String> columnTypes) {
   private static final String NOTICE = " Foreign keys that the data suggests: review before use.\n";
 
   /** A column of a table of the report. */
@@ -165,8 +170,12 @@ public record ForeignKeyExport(
       List<Reference> own =
           references.stream().filter(reference -> reference.table.equals(table)).toList();
       if (prefix.isEmpty() || !own.isEmpty()) {
-        text.append(
-            "\n# The contract of " + Names.formatName(table) + "\n" + prefix + "foreign_keys:\n");
+        text.append("\n# The contract of " + Names.formatName(table) + "\n");
+        Set<String> entries = listTypeEntries(own);
+        if (!entries.isEmpty()) {
+          text.append(prefix + "column_types: {" + String.join(", ", entries) + "}\n");
+        }
+        text.append(prefix + "foreign_keys:\n");
       }
       for (Reference reference : own) {
         text.append(
@@ -182,6 +191,26 @@ public record ForeignKeyExport(
       }
     }
     return text.toString();
+  }
+
+  /** Returns the entries of {@code column_types} for references from one table. */
+  private Set<String> listTypeEntries(List<Reference> own) {
+    Set<String> entries = new LinkedHashSet<>();
+    for (Reference reference : own) {
+      Stream.concat(
+              reference.columns.stream().map(name -> new Column(reference.table, name)),
+              reference.referencedColumns.stream()
+                  .map(name -> new Column(reference.referencedTable, name)))
+          .filter(columnTypes::containsKey)
+          .forEach(column -> {
+            String table = column.table.equals(reference.table) ? "left" : column.table;
+            entries.add(
+                Names.quote(table + "." + column.name)
+                    + ": "
+                    + Names.quote(Objects.requireNonNull(columnTypes.get(column))));
+          });
+    }
+    return entries;
   }
 
   /** Returns an entity-relationship diagram. A reference with orphans is a dashed line. */

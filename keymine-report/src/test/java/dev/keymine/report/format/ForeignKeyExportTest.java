@@ -15,7 +15,8 @@ class ForeignKeyExportTest {
             List.of(
                 new ForeignKeyExport.Reference(
                     "orders", List.of("buyer"), "customers", List.of("key.id"), 0, 0, false, true)),
-            Map.of(new ForeignKeyExport.Column("customers", "key.id"), List.of("key", "id")));
+            Map.of(new ForeignKeyExport.Column("customers", "key.id"), List.of("key", "id")),
+            Map.of());
     assertThat(export.formatDbt())
         .contains("name: \"buyer\"\n        quote: true", "field: \"key.id\"\n");
   }

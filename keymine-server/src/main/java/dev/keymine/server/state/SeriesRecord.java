@@ -68,7 +68,7 @@ public record SeriesRecord(
    * {@code baseline} of the result. Throws {@code CONFLICT} if there is none, if {@code load}
    * precedes it, or if {@code rule} has another verdict against a candidate.
    */
-  SeriesRecord beginCheck(Load load, RowCountChange rule) {
+  public SeriesRecord beginCheck(Load load, RowCountChange rule) {
     if (baseline == null) {
       throw createDispute("its checks before release 0.5.0 give no clear one", candidates);
     }
@@ -105,7 +105,7 @@ public record SeriesRecord(
   }
 
   /** Returns the series once a check has passed. Only a candidate becomes the baseline. */
-  SeriesRecord recordPass(String snapshotId) {
+  public SeriesRecord recordPass(String snapshotId) {
     for (Load load : candidates) {
       if (baseline != null && load.hasSnapshotId(snapshotId)) {
         return new SeriesRecord(

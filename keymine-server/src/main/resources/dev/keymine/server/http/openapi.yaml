@@ -1178,6 +1178,7 @@ components:
               snapshot: {type: string}
               row_count: {type: integer, format: int64}
               omitted_columns: {$ref: "#/components/schemas/Names"}
+              column_types: {$ref: "#/components/schemas/ColumnTypes", description: The declared types of the search; absent from a report of a release before 0.5.0}
               struct_fields:
                 type: array
                 description: The columns that are fields of a struct; absent from a report of release 0.3.0

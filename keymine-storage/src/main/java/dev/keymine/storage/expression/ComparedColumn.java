@@ -45,10 +45,19 @@ public final class ComparedColumn {
         column.name(), column.type(), schema.columnTypes().get(column.name()));
   }
 
-  /** Like {@link #ofIndex}, but ignores an {@code enum}, whose order does not affect equality. */
+  /**
+   * Like {@link #ofIndex}, but ignores an {@code enum}, whose order does not affect equality, and
+   * {@code text} on typed values other than integers, whose spelling no file states.
+   */
   public static ComparedColumn ofJoinColumn(TableSchema schema, int columnIndex) {
     ComparedColumn column = ofIndex(schema, columnIndex);
-    return column.hasParser() && column.getDomain() == ValueDomain.TEXT
+    boolean hasSpelling =
+        switch (column.type.kind()) {
+          case NULL, TEXT, BINARY, INT64, UINT64 -> true;
+          case DECIMAL -> column.type.scale() == 0;
+          default -> false;
+        };
+    return column.getDomain() == ValueDomain.TEXT && (column.hasParser() || !hasSpelling)
         ? new ComparedColumn(column.name, column.type, null)
         : column;
   }
@@ -61,7 +70,7 @@ public final class ComparedColumn {
     return declaredType != null ? declaredType.domain() : ValueDomain.ofType(type);
   }
 
-  public boolean isDeclared() {
+  boolean isDeclared() {
     return declaredType != null;
   }
 
@@ -70,7 +79,7 @@ public final class ComparedColumn {
   }
 
   /** Returns whether the declared type converts each value to a number. */
-  boolean hasParser() {
+  public boolean hasParser() {
     return declaredType != null && declaredType.valueParser() != null;
   }
 
@@ -83,8 +92,8 @@ public final class ComparedColumn {
     ValueDomain domain = (text == this ? other : this).getDomain();
     if (text.getDomain() != ValueDomain.TEXT) {
       return null;
-    } else if (text.isDeclared()) {
-      return ValueDomain.TEXT;
+    } else if (!text.isStoredAsText()) {
+      return ValueDomain.ofType(text.type) == domain ? domain : null;
     }
     boolean parsesText = domain != ValueDomain.DURATION && domain != ValueDomain.INTERVAL;
     return parsesText || text.type.kind() == DataType.Kind.NULL ? domain : null;
@@ -146,11 +155,15 @@ public final class ComparedColumn {
   }
 
   /**
-   * Throws {@code INVALID_ARGUMENT} if undeclared text, which is no plain value of {@code domain},
-   * may be one in another notation.
+   * Throws {@code INVALID_ARGUMENT} if text, which is no plain value of {@code domain}, may be one
+   * in another notation. Under the type {@code text}, only a difference in the zone is an error.
    */
   public void checkUnequal(byte[] value, ValueDomain domain) {
-    if (type.kind() == DataType.Kind.BINARY || PlainValue.hasDigit(decodeText(value))) {
+    String text = decodeText(value);
+    PlainValue plain = PlainValue.parseText(text);
+    if (isDeclared()
+        ? plain != null && plain.domain().addZone() == domain.addZone()
+        : plain != null || type.kind() == DataType.Kind.BINARY || PlainValue.hasDigit(text)) {
       throw createValueError(value, domain);
     }
   }

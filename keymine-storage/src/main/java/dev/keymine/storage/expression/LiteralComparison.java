@@ -90,13 +90,12 @@ public final class LiteralComparison {
     return switch (type.kind()) {
       case NULL, TEXT, BINARY -> createUndeclaredComparator();
       case FLOAT, DOUBLE -> {
-        if (!NON_FINITE.matcher(literal).matches()) {
-          var _ = checkLiteral(PlainValue.parseNumber(literal));
-        }
+        Number number =
+            NON_FINITE.matcher(literal).matches()
+                ? Double.valueOf(literal)
+                : checkLiteral(column.parseLiteral(test));
         double bound =
-            type.kind() == DataType.Kind.FLOAT
-                ? Float.parseFloat(literal)
-                : Double.parseDouble(literal);
+            type.kind() == DataType.Kind.FLOAT ? number.floatValue() : number.doubleValue();
         yield value -> Double.compare(ValueOrder.convertToDouble(type, value), bound + 0.0);
       }
       case UUID -> {
@@ -147,8 +146,14 @@ public final class LiteralComparison {
           PlainValue.parseInDomain(bound.domain(), ComparedColumn.decodeText(value));
       if (number != null) {
         return number.compareTo(bound.number());
-      } else if (test.isOrdering() || bound.domain() == ValueDomain.BOOLEAN) {
+      } else if (test.isOrdering()) {
         throw column.createValueError(value, bound.domain());
+      } else if (test.form() != Condition.LiteralForm.QUOTED) {
+        // Words such as t, no and false may mean 0 or 1.
+        throw column.createUndeclaredError(
+            "Column '%s' has the value %s, which cannot be compared with %s; write the literal as the column does, in single quotes"
+                .formatted(
+                    column.getName(), column.quoteValue(value), bound.domain().getDescription()));
       }
       column.checkUnequal(value, bound.domain());
       return UNEQUAL;

@@ -18,8 +18,10 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +37,12 @@ record TimeNotation(
   /** As in POSIX, a year of two digits is from 1969 to 2068. */
   private static final int MIN_TWO_DIGIT_YEAR = 1969;
 
-  /** A quoted text, or a run of one pattern letter. */
-  private static final Pattern PATTERN_FIELD = Pattern.compile("'[^']*+'|(\\p{Alpha})\\1*+");
+  /** A quoted text, a run of one pattern letter, or the start or end of an optional section. */
+  private static final Pattern PATTERN_FIELD =
+      Pattern.compile("'[^']*+'|(\\p{Alpha})\\1*+|[\\[\\]]");
+
+  private static final String COMMON_LETTERS =
+      "y is the year, M the month, d the day, H the hour, m the minute and s the second";
 
   private static final ZonedDateTime SAMPLE =
       ZonedDateTime.of(2027, 1, 13, 14, 15, 16, 0, ZoneOffset.UTC);
@@ -49,6 +55,7 @@ record TimeNotation(
     if (pattern == null) {
       return new TimeNotation(hasZone ? localDomain.addZone() : localDomain, null, defaultZone);
     }
+    checkLetters(pattern, hasDate);
     DateTimeFormatter formatter = createFormatter(pattern);
     TemporalAccessor sample;
     try {
@@ -60,8 +67,7 @@ record TimeNotation(
     TimeNotation notation =
         new TimeNotation(hasZone ? localDomain.addZone() : localDomain, formatter, defaultZone);
     if (notation.convertFields(sample) == null
-        || (kind.equals("date") && (hasZone || hasTimeField(sample)))
-        || (!hasDate && sample.isSupported(ChronoField.DAY_OF_MONTH))) {
+        || (kind.equals("date") && (hasZone || hasTimeField(sample)))) {
       throw new IllegalArgumentException(
           "the pattern does not have the fields of a %s; the letters are those of java.time, as in dd.MM.yyyy HH:mm:ss XXX"
               .formatted(kind));
@@ -69,18 +75,56 @@ record TimeNotation(
     return notation;
   }
 
+  /** Refuses letters that are ambiguous, or that mean another field in SQL, strftime or Excel. */
+  private static void checkLetters(String pattern, boolean hasDate) {
+    Set<String> letters = new HashSet<>();
+    Set<String> requiredLetters = new HashSet<>();
+    int optionalDepth = 0;
+    for (Matcher field = PATTERN_FIELD.matcher(pattern); field.find(); ) {
+      String letter = field.group(1);
+      if (letter == null) {
+        optionalDepth += field.group().equals("[") ? 1 : field.group().equals("]") ? -1 : 0;
+        continue;
+      }
+      letters.add(letter);
+      String problem = findProblem(letter, hasDate);
+      if (requiredLetters.contains(letter) && !letter.equals("p")) {
+        problem = "the letter %s is repeated; %s".formatted(letter, COMMON_LETTERS);
+      } else if (letters.containsAll(List.of("D", "M"))) {
+        problem = "D is the day of the year; " + COMMON_LETTERS;
+      }
+      if (problem != null) {
+        throw new IllegalArgumentException(problem);
+      }
+      if (optionalDepth == 0) {
+        requiredLetters.add(letter);
+      }
+    }
+  }
+
+  private static @Nullable String findProblem(String letter, boolean hasDate) {
+    return switch (letter) {
+      case "z", "v" ->
+          "names of zones, such as CST, are ambiguous; quote the name in the pattern, and give the zone as in timestamptz(America/Chicago)";
+      case "Y", "w", "W", "e", "c", "F" ->
+          "%s depends on the numbering of weeks, which differs between countries; %s"
+              .formatted(letter, COMMON_LETTERS);
+      case "n" -> "n counts nanoseconds; a fraction of a second is S, SS and so on";
+      case "G", "y", "u", "Q", "q", "M", "L", "D", "d", "E", "g" ->
+          hasDate ? null : "%s is a field of a date; %s".formatted(letter, COMMON_LETTERS);
+      default -> null;
+    };
+  }
+
   private static DateTimeFormatter createFormatter(String pattern) {
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     int start = 0;
     for (Matcher field = PATTERN_FIELD.matcher(pattern); field.find(); ) {
-      if ("z".equals(field.group(1)) || "v".equals(field.group(1))) {
-        throw new IllegalArgumentException(
-            "names of zones, such as CST, are ambiguous; quote the name in the pattern, and give the zone as in timestamptz(America/Chicago)");
-      }
-      if (field.group().equals("yy") || field.group().equals("uu")) {
+      if (field.group().matches("[yu]{1,2}")) {
+        int maxWidth = field.group().length() == 1 ? 4 : 2;
         builder
             .appendPattern(pattern.substring(start, field.start()))
-            .appendValueReduced(ChronoField.YEAR, 2, 2, MIN_TWO_DIGIT_YEAR);
+            .appendValueReduced(ChronoField.YEAR, 2, maxWidth, MIN_TWO_DIGIT_YEAR);
         start = field.end();
       }
     }

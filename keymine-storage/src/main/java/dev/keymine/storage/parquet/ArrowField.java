@@ -10,11 +10,13 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Int;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.flatbuf.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  * @param durationScale for a duration, which is a plain INT64, its decimal digits after the second
  * @param wideInteger for a 128-bit integer of Polars, which is 16 little-endian bytes, its kind
  * @param hasOrderedCategories whether it is an ordered dictionary, whose order is not recorded
+ * @param isLocalTimestamp whether it is a timestamp without a zone, which INT96 cannot state
  */
 record ArrowField(
     @Nullable Integer durationScale,
     @Nullable WideInteger wideInteger,
-    boolean hasOrderedCategories) {
+    boolean hasOrderedCategories,
+    boolean isLocalTimestamp) {
   static final String METADATA_KEY = "ARROW:schema";
-  static final ArrowField PLAIN = new ArrowField(null, null, false);
+  static final ArrowField PLAIN = new ArrowField(null, null, false, false);
 
   /** Arrow's units are seconds, milliseconds, microseconds and nanoseconds, numbered from 0. */
   private static final int DIGITS_PER_UNIT = 3;
@@ -48,6 +52,9 @@ record ArrowField(
   DataType refineType(ColumnSchema column, DataType storedType) {
     if (durationScale != null && storedType.kind() == DataType.Kind.INT64) {
       return new DataType(DataType.Kind.DURATION, 0, durationScale);
+    }
+    if (isLocalTimestamp && column.type() == PhysicalType.INT96) {
+      return DataType.of(DataType.Kind.WIDE_TIMESTAMP);
     }
     return wideInteger != null
             && storedType.kind() == DataType.Kind.BINARY
@@ -87,7 +94,10 @@ record ArrowField(
                 ? ((Duration) field.type(new Duration())).unit() * DIGITS_PER_UNIT
                 : null,
             wideInteger,
-            field.dictionary() != null && field.dictionary().isOrdered()));
+            field.dictionary() != null && field.dictionary().isOrdered(),
+            field.typeType() == Type.Timestamp
+                && Objects.toString(((Timestamp) field.type(new Timestamp())).timezone(), "")
+                    .isEmpty()));
     for (int i = 0; field.typeType() == Type.Struct_ && i < field.childrenLength(); i++) {
       collectFields(field.children(i), path, fields);
     }

@@ -72,7 +72,9 @@ final class ColumnConverter {
 
   /** A snapshot of release 0.1.0 records a duration as an integer. */
   private static DataType getSourceType(ParquetFooter.Leaf leaf, DataType target) {
-    return (target.kind() == Kind.DURATION || isWideInteger(leaf, target))
+    return (target.kind() == Kind.DURATION
+            || target.kind() == Kind.WIDE_TIMESTAMP
+            || isWideInteger(leaf, target))
         ? leaf.type()
         : ParquetTypes.getType(leaf.column());
   }

@@ -112,6 +112,10 @@ class ColumnTypesTest {
         "date|2026-12-31;2027-01-01",
         "date:dd.MM.yy|01.01.69;31.12.99;01.01.00;06.12.27;31.12.68",
         "date:yyMMdd|991231;000101",
+        "date:M/d/y|1/1/1927;12/31/99;1/6/2027;1/7/27",
+        "date:uMMdd|991231;20270106;270107",
+        "date:yyyy-DDD|2026-365;2027-032",
+        "date:d [MMMM][MMM] yyyy|1 April 2027;1 Aug 2027",
         "date:M/d/yyyy|9/30/2027;10/1/2027",
         "date:ddMMMuuuu|30SEP2027;01Oct2027",
         "date:MM/yyyy|12/2026;01/2027",
@@ -200,6 +204,9 @@ class ColumnTypesTest {
         "20270110|'2027/01/10'",
         "9.5|'9,5'",
         "9,5|9.5",
+        "false|0",
+        "f|0",
+        "n/a|42",
         "09:30:00|'9:30'",
         "2027-01-10 10:00|'2027-01-10 10:00Z'"
       })
@@ -218,7 +225,8 @@ class ColumnTypesTest {
       quoteCharacter = '`',
       value = {
         "1234;01234|'01234'",
-        "n/a;042|42",
+        "7;042|42",
+        "n/a;42|'42'",
         "unknown;2027-01-10 00:00|'2027-01-10'",
         "1.2;1.2.3|'1.2.3'",
         "10;v10|'v10'",
@@ -253,6 +261,32 @@ class ColumnTypesTest {
         .hasMessageContainingAll(literal, message);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"float", "double", "bigint", "decimal(9, 2)"})
+  void readsALiteralOfATypedColumnInTheDeclaredNotation(String type) throws Exception {
+    Path file = writeParquet("SELECT unnest([2, 2000])::" + type + " AS value");
+    for (String literal : List.of("'1.500'", "'1.234,5'", "2.500")) {
+      assertThat(selectRows(file, "value > " + literal, "value=decimal:1.234,5"))
+          .containsExactly(1);
+    }
+  }
+
+  @Test
+  void takesTheZoneOfInt96FromTheArrowSchema() {
+    Path file = Path.of("src/test/resources/int96/local-and-zoned.parquet");
+    assertThat(selectRows(file, "local = '2027-01-01 12:00' and zoned = '2027-01-01 12:00Z'"))
+        .containsExactly(1);
+    assertThat(
+            selectRows(
+                file,
+                "local = '2027-01-01 11:00Z' and zoned = '2027-01-01 12:00Z'",
+                "local=timestamptz(Europe/Berlin)",
+                "zoned=timestamptz(Europe/Berlin)"))
+        .containsExactly(1);
+    assertThatThrownBy(() -> selectRows(file, "local = '2027-01-01 12:00Z'"))
+        .hasMessageContaining("time zone");
+  }
+
   @Test
   void convertsATypedColumnOfAnotherKind() throws Exception {
     Path file =
@@ -278,6 +312,13 @@ class ColumnTypesTest {
         "value=date:yyyy-mm-dd",
         "value=date:dd.MM.YYYY",
         "value=date:dd.MM",
+        "value=date:yyyy-MM-DD",
+        "value=date:YYYY-'W'ww-e",
+        "value=date:yyyy-MM-W",
+        "value=time:HH:MM",
+        "value=time:HH:mm:ss.n",
+        "value=timestamp:yyyy-MM-dd HH:MM",
+        "value=timestamp:yyyy-MM-dd[ HH:MM]",
         "value=date:dd.MM.yy HH:mm",
         "value=timestamp:dd.MM.yy hh:mm",
         "value=timestamptz:dd.MM.yy HH:mm",

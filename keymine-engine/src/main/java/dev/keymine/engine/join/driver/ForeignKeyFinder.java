@@ -188,7 +188,8 @@ public final class ForeignKeyFinder {
         table.name(),
         table.countRows(),
         omittedNames,
-        listStructFields(table));
+        listStructFields(table),
+        table.schema().columnTypes());
   }
 
   private List<ForeignKeyReport.StructField> listStructFields(Snapshot table) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param domains by column
  * @param where the {@code RowCondition} that selects the rows, or null for all
- * @param invalidText what becomes of undeclared text without a canonical form
+ * @param invalidText what becomes of text without a canonical form
  */
 public record JoinKey(
     int tableIndex,

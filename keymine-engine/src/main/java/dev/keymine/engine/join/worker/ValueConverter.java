@@ -48,7 +48,7 @@ final class ValueConverter {
     if (values instanceof ColumnValues.Bytes bytes && isText && domain == ValueDomain.TEXT) {
       return bytes;
     }
-    if (column.isDeclared() || domain == ValueDomain.TEXT) {
+    if (column.hasParser() || domain == ValueDomain.TEXT) {
       for (int i = 0; i < count; i++) {
         appendDeclaredValue(RawValues.copyValue(values, i), buffer);
       }

@@ -4,6 +4,7 @@ import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.RowCountChange;
 import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.api.snapshot.VersionedName;
+import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.SnapshotAccess;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * Creates a series for each user and table whose {@code row_count_change} an earlier release
  * resolved from snapshot names. The series has the table's name. It has a baseline only if the
  * user's latest check passed on the table's latest snapshot, and accepted it or had the only limits
- * that the user is known to have applied. Otherwise it is disputed.
+ * that the user is known to have applied, and if a replay of the stored checks gives that baseline
+ * too. Otherwise it is disputed.
  */
 public final class SeriesMigration {
   /** For snapshots whose names are only a version. */
@@ -106,7 +108,10 @@ public final class SeriesMigration {
       SeriesKey key, List<JobRecord> checks, List<KnownSnapshot> snapshots) {
     JobRecord latestCheck = checks.getLast();
     KnownSnapshot checked = snapshotsById.get(latestCheck.submission().snapshotId());
+    SeriesRecord replayed = replayChecks(key, checks);
     if (checked != null
+        && replayed != null
+        && checked.load.equals(replayed.baseline())
         && SeriesTable.hasPassed(latestCheck)
         && (isAcceptance(latestCheck) || limitsBySeries.getOrDefault(key, Set.of()).size() == 1)
         && isLatestSnapshot(checked, checks, snapshots)
@@ -121,9 +126,48 @@ public final class SeriesMigration {
         key.name,
         null,
         null,
-        Stream.of(passed.isEmpty() ? loads.getFirst() : passed.getLast(), loads.getLast())
+        Stream.concat(
+                Stream.of(passed.isEmpty() ? loads.getFirst() : passed.getLast(), loads.getLast()),
+                replayed == null ? Stream.of() : replayed.candidates().reversed().stream().limit(1))
             .distinct()
+            .sorted(Comparator.comparingLong(Load::createTimeMillis))
             .toList());
+  }
+
+  /** Returns the series that {@code checks} would have left, or null if none would start one. */
+  private @Nullable SeriesRecord replayChecks(SeriesKey key, List<JobRecord> checks) {
+    SeriesRecord series = null;
+    for (JobRecord check : checks) {
+      KnownSnapshot checked = snapshotsById.get(check.submission().snapshotId());
+      if (checked == null) {
+        continue;
+      }
+      if (getRule(check).lacksBaseline()) {
+        if (series == null) {
+          SnapshotBinding compared = check.submission().findBaselineSnapshot();
+          KnownSnapshot first =
+              compared == null ? checked : snapshotsById.getOrDefault(compared.id(), checked);
+          series = SeriesRecord.create(key.owner, key.name, first.load);
+        }
+        series = replayCheck(series, check, checked.load);
+      } else if (SeriesTable.hasPassed(check)) {
+        // The user has stated what this load is compared with.
+        series = SeriesRecord.create(key.owner, key.name, checked.load);
+      }
+    }
+    return series;
+  }
+
+  private static SeriesRecord replayCheck(SeriesRecord series, JobRecord check, Load load) {
+    try {
+      SeriesRecord begun = series.beginCheck(load, getRule(check));
+      return SeriesTable.hasPassed(check)
+          ? begun.recordPass(check.submission().snapshotId())
+          : begun;
+    } catch (KeymineException refusal) {
+      // A refused check leaves its series unchanged.
+      return series;
+    }
   }
 
   /** Earlier releases separated the snapshots of a table by their creator and their notation. */
