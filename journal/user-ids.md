@@ -24,7 +24,8 @@ so that `prune`, the page and metric labels, which compare names, cannot confuse
 ## The directory
 
 `users/NAME` is a grant by name that no id can carry. A user whose name was used before does not get it; `--paths users/NAME` gives it back. Revoked names are recorded from now on.
-For earlier ones the evidence is a snapshot or job that the name owns. A user who was revoked before the upgrade and left neither is indistinguishable from one who never existed, and whose
+For earlier ones the evidence is any stored mention: as an owner or a reader, also of a deleted snapshot, or in the audit log. A misspelled reader counts too, since it looks like a revoked one; that costs
+its later user a `--paths`, where the opposite error is a leak. A user who was revoked before the upgrade and left no mention is indistinguishable from one who never existed, and whose
 directory an operator has prepared. The leader decides and puts the answer in the command, because a member that replays an old log knows more revoked names than one that loads its snapshot.
 
 ## Rotation

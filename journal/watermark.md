@@ -21,8 +21,8 @@ The worker writes at most every 100 ms, on its own thread. An older watermark is
 ## Epochs
 
 The epoch is the cluster id, which a restore already renewed. A forced rejoin now renews it too. Ids have no order: a worker lists the epochs that it knows to have ended, and a
-leader of one of those is rolled back. Any other foreign watermark is accepted, or one absent or moved worker would stop the cluster. The exception is a cluster that has never been used,
-which is what a missing volume looks like.
+leader of one of those is rolled back. A backup lists its epochs too, so the link survives the replacement of all workers. After a restore or a forced rejoin, any other foreign watermark is accepted, or one absent
+worker would stop the cluster. Without either, a cluster has no reason to meet one, and refuses: that is what a missing volume looks like.
 
 [L8](bug-l8-excluded-coordinator-returns.md) had rejected a new id, because it also refuses an excluded member that could catch up. The manual tells operators to empty that
 directory anyway, and no choice of terms can order two forced rejoins that share no member.
@@ -47,8 +47,26 @@ A contradiction is committed to the log. In memory, stopping that worker and one
 A leader answers a heartbeat only if it has the worker's watermark, so replies never go back. `StateVersion` and `ConfirmDrivers`, which ordered the assignments of different leaders
 ([X15](bug-x15-driver-of-lost-job.md)), are gone, as is the clock in a forced rejoin. `DivergenceCheck` stays, for a running minority whose majority returns on old disks.
 
+## Faults of the first version
+
+An independent test with processes found five. The first three came from wrong assumptions about which evidence counts.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Directories from before a restore served, with a revoked token, if the workers had been replaced | Only a worker's previous watermark linked the two epochs | The backup lists its epochs |
+| One `user add` on emptied coordinators hid the loss for good, and the true directories were then refused | A foreign watermark counted only in an unused cluster, so that a moved worker could not stop a used one | It counts in every cluster without a restore or a forced rejoin. A moved worker now costs a `force-rejoin`, which loses nothing; the two cases have the same evidence |
+| After a start on an old copy, the current directories were refused although no client had changed anything | A replaced worker got a watermark of the old copy's new term | A watermark names the last change. Elections, registrations and repairs of uploads are none, except for the first election of an epoch that inherits a state |
+| A refusing cluster served `/metrics` to a revoked token | That route reads the local replica | It is refused too |
+| A follower rejected `force-rejoin` for up to 1 s after the first refusal | It had not applied the loss yet | It asks the leader |
+
+Since a watermark can now be of an earlier term than its leader's, a deposed leader may meet one of its own term that it has not applied. So the last term includes positions only up to its last change.
+
+Emptied coordinators also acknowledged changes until the first heartbeat. A leader without registered workers now blocks clients until one reports, for at most 1 s; workers retry every 350 ms or sooner.
+Delaying the term instead was rejected, because it refuses the first heartbeat of every new cluster, which then waits for the retry.
+
 ## What remains
 
+- **Two restores of one backup, with all workers replaced in between.** Nothing orders the two epochs, so the directories of the first are accepted by the workers of the second.
 - **K18 without a running worker.** Let all nodes stop at time t, and only the coordinators start again. In a second execution the cluster runs on after t, all stop, and the coordinators start on their disks
   of time t. The running nodes have equal bytes in both. The first must serve, so the second does, until a worker returns. The same holds for a commit that no worker has heard of yet.
 - **[K19](bug-k19-forced-rejoin-loses-commits.md).** The operator accepts the loss. The command now prints what may be missing, and what may be back.

@@ -72,7 +72,7 @@ class RestoreHeapTest {
     try (ZipOutputStream archive = new ZipOutputStream(Files.newOutputStream(file))) {
       archive.putNextEntry(new ZipEntry(BackupEntries.MANIFEST));
       archive.putNextEntry(new ZipEntry(BackupEntries.STATE));
-      StateCodec.writeValue(new Backup("id", snapshots, List.of(), settings, false), archive);
+      StateCodec.writeValue(new Backup("id", snapshots, List.of(), settings, false, null), archive);
     }
   }
 

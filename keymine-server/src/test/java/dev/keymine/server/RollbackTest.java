@@ -143,13 +143,81 @@ class RollbackTest {
     cluster.getLeader().prepareBackup(User.ADMIN).writeContent(backup);
 
     replaceDisks("absent");
-    waitUntil(() -> cluster.getLeader().getNodeStatus().rejoinWait() != null);
-    assertRefusal("it is empty");
+    assertRefusal("another cluster");
     cluster.getLeader().restoreBackup(User.ADMIN, new ByteArrayInputStream(backup.toByteArray()));
     commitSize(3);
 
     replaceDisks("old");
     assertRefusal("rolled back");
+  }
+
+  @Test
+  void refusesStateFromBeforeRestoreWithReplacedWorker() throws IOException {
+    startCluster(1, 1);
+    restoreWithReplacedWorker("first");
+    restoreWithReplacedWorker("second");
+
+    replaceDisks("before-second");
+
+    assertRefusal("rolled back");
+  }
+
+  @Test
+  void refusesEmptiedStateThatWasUsedWithoutWorkers() throws IOException {
+    startCluster(1, 1);
+    commitSize(1);
+    cluster.stopWorker(WORKER_ID);
+    replaceDisks("absent");
+    cluster
+        .getLeader()
+        .manageUsers(User.ADMIN)
+        .addUser(new User("ana", false, false, List.of()), "a".repeat(64));
+
+    cluster.startWorker(WORKER_ID);
+
+    waitUntil(() -> cluster.getLeader().getNodeStatus().rejoinWait() != null);
+    assertRefusal("another cluster");
+    replaceDisks("before-absent");
+    cluster.waitForLiveWorkers(1);
+    assertThat(cluster.getLeader().getClusterSize()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "absent"})
+  void servesAgainAfterReplacedWorkerHasMetUnchangedCopy(String copyName) throws IOException {
+    startWithOldCopy(1, 1);
+    cluster.stopWorker(WORKER_ID);
+    Files.delete(getState(WORKER_ID + ".watermark"));
+    replaceDisks(copyName);
+    cluster.startWorker(WORKER_ID);
+    cluster.waitForLiveWorkers(1);
+
+    replaceDisks("before-" + copyName);
+
+    waitUntil(() -> cluster.getLeader().getClusterSize() == 2);
+    commitSize(3);
+  }
+
+  @Test
+  void forcesRejoinThroughFollowerRightAfterRefusal() throws IOException {
+    startWithOldCopy(3, 1);
+    cluster.stopWorker(WORKER_ID);
+    replaceDisks("old");
+    ClusterService leader = cluster.getLeader();
+    waitUntil(
+        () -> cluster.listServices().stream().allMatch(service -> service.getNodeStatus().ready()));
+    ClusterService follower =
+        cluster.listServices().stream()
+            .filter(service -> service != leader)
+            .findAny()
+            .orElseThrow();
+    cluster.startWorker(WORKER_ID);
+    waitUntil(() -> leader.getNodeStatus().rejoinWait() != null);
+
+    follower.forceRejoin(User.ADMIN, List.of());
+
+    cluster.waitForLiveWorkers(1);
+    assertThat(cluster.getLeader().getClusterSize()).isEqualTo(1);
   }
 
   @Test
@@ -181,6 +249,18 @@ class RollbackTest {
     commitSize(2);
   }
 
+  /** Moves the previous disks to the copy "before-NAME". */
+  private void restoreWithReplacedWorker(String name) throws IOException {
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    cluster.getLeader().prepareBackup(User.ADMIN).writeContent(backup);
+    cluster.stopWorker(WORKER_ID);
+    Files.deleteIfExists(getState(WORKER_ID + ".watermark"));
+    replaceDisks(name);
+    cluster.getLeader().restoreBackup(User.ADMIN, new ByteArrayInputStream(backup.toByteArray()));
+    cluster.startWorker(WORKER_ID);
+    commitSize(1);
+  }
+
   /** Returns once the worker has stored a watermark that includes the change. */
   private void commitSize(int size) {
     cluster.getLeader().setClusterSize(User.ADMIN, size);
@@ -201,7 +281,10 @@ class RollbackTest {
   private void assertRefusal(String cause) {
     ClusterService leader = cluster.getLeader();
     for (Runnable request :
-        List.<Runnable>of(leader::getClusterSize, () -> leader.setClusterSize(User.ADMIN, 9))) {
+        List.<Runnable>of(
+            leader::getClusterSize,
+            leader::getMetrics,
+            () -> leader.setClusterSize(User.ADMIN, 9))) {
       assertThatThrownBy(request::run)
           .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
           .hasMessageContainingAll(cause, WORKER_ID, "force-rejoin --accept-data-loss");

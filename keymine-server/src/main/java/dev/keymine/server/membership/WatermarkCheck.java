@@ -2,6 +2,7 @@ package dev.keymine.server.membership;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.model.ClusterIdentity;
 import dev.keymine.rpc.Transport;
@@ -13,12 +14,13 @@ import dev.keymine.server.state.TermHistory;
 import dev.keymine.server.state.TermLog;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,12 @@ public final class WatermarkCheck {
   /** How long a new leader waits for the other workers after the first watermark. */
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofMillis(200);
 
+  /**
+   * How long a leader that knows no worker delays clients until one reports. A running worker
+   * retries sooner.
+   */
+  private static final Duration FIRST_REPORT_TIMEOUT = Duration.ofSeconds(1);
+
   private static final System.Logger LOGGER = System.getLogger(WatermarkCheck.class.getName());
 
   private final ClusterState state;
@@ -43,9 +51,9 @@ public final class WatermarkCheck {
   private final ClusterIdentity cluster;
   private final Runnable changeListener;
   private final String termId = UUID.randomUUID().toString();
-  private final Set<String> earlierEpochs = new HashSet<>();
   private final Set<String> unreportedIds = ConcurrentHashMap.newKeySet();
   private final Set<String> fetchingIds = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Boolean> firstReport = new CompletableFuture<>();
   private final long fetchDeadlineNanos;
   private final long startupDeadlineNanos;
 
@@ -63,14 +71,20 @@ public final class WatermarkCheck {
     this.log = log;
     this.changeListener = changeListener;
     cluster = log.store().getClusterIdentity();
-    state.getTermHistory().terms().forEach(term -> earlierEpochs.add(term.epoch()));
     // No worker can have a watermark of an epoch that begins now.
-    boolean hasEarlierTerm = earlierEpochs.remove(cluster.id());
+    boolean hasEarlierTerm = state.getTermHistory().listEpochs().contains(cluster.id());
     startupDeadlineNanos = processStartNanos + (hasEarlierTerm ? STARTUP_TIMEOUT.toNanos() : 0);
     log.submitCommand(new Command.StartTerm(cluster.id(), termId));
     fetchDeadlineNanos = System.nanoTime() + FETCH_TIMEOUT.toNanos();
     state.listWorkers().forEach(worker -> unreportedIds.add(worker.registration().getWorkerId()));
     fetchingIds.addAll(unreportedIds);
+    if (unreportedIds.isEmpty()) {
+      var _ =
+          firstReport.completeOnTimeout(
+              false, FIRST_REPORT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    } else {
+      firstReport.complete(false);
+    }
   }
 
   public TermLog getLog() {
@@ -111,6 +125,16 @@ public final class WatermarkCheck {
         || (!fetchingIds.isEmpty() && nowNanos - fetchDeadlineNanos < 0);
   }
 
+  /**
+   * Blocks a client of a state without workers until one has reported. Such a state may have been
+   * emptied, and has nobody to ask. The term runs meanwhile, so that no heartbeat is refused.
+   */
+  public void awaitFirstReport() {
+    if (!firstReport.isDone()) {
+      var _ = Futures.await(firstReport.copy());
+    }
+  }
+
   /** Records a loss if the state lacks {@code watermark}. A deposed leader throws instead. */
   public void verifyWatermark(String workerId, @Nullable Watermark watermark) {
     if (watermark != null && !isRolledBack()) {
@@ -122,12 +146,13 @@ public final class WatermarkCheck {
       if (isOtherEpoch
           ? watermark.earlierEpochs().contains(cluster.id())
           : !state.getTermHistory().includesWatermark(watermark)) {
-        recordLoss(new TermHistory.Loss(cluster.id(), workerId, /* isStateEmpty= */ false));
+        recordLoss(new TermHistory.Loss(cluster.id(), workerId, /* isOtherCluster= */ false));
       } else if (isOtherEpoch
           && !cluster.hasPredecessor()
-          && state.isUnused()
+          && !state.isRestored()
           && findLoss() == null) {
-        recordLoss(new TermHistory.Loss(cluster.id(), workerId, /* isStateEmpty= */ true));
+        // Only a restore or a forced rejoin takes over the workers of another epoch.
+        recordLoss(new TermHistory.Loss(cluster.id(), workerId, /* isOtherCluster= */ true));
       }
     }
     recordReport(workerId, watermark != null);
@@ -136,7 +161,7 @@ public final class WatermarkCheck {
   /** An empty state is not: its term runs despite the loss, since a restore needs it. */
   public boolean isRolledBack() {
     TermHistory.Loss loss = findLoss();
-    return loss != null && !loss.isStateEmpty();
+    return loss != null && !(loss.isOtherCluster() && state.isEmpty());
   }
 
   /** Returns the loss that keeps this leader from serving, if any. */
@@ -149,28 +174,29 @@ public final class WatermarkCheck {
     TermHistory.Loss loss = state.getTermHistory().loss();
     return loss != null
             && loss.epoch().equals(cluster.id())
-            && (!loss.isStateEmpty() || state.isUnused())
+            && !(loss.isOtherCluster() && state.isRestored())
         ? loss
         : null;
   }
 
   /** Returns the successor of a worker's verified watermark, or null if it must keep that one. */
   public @Nullable Watermark createWatermark(@Nullable Watermark previous) {
-    // Read first, so that it counts no command of a later term.
-    long commandCount = state.getCommandCount();
-    if (!state.getTermHistory().terms().getLast().id().equals(termId)) {
+    TermHistory history = state.getTermHistory();
+    if (!history.terms().getLast().id().equals(termId)) {
       throw new KeymineException(ErrorCode.UNAVAILABLE, "Term " + log.term() + " has ended");
     }
-    if (findLoss() != null) {
+    TermHistory.Change change = history.lastChange();
+    if (change == null || findLoss() != null) {
       return null;
     }
-    Set<String> epochs = new TreeSet<>(earlierEpochs);
+    Set<String> epochs = new TreeSet<>(history.listEpochs());
     if (previous != null) {
       epochs.addAll(previous.earlierEpochs());
       epochs.add(previous.epoch());
     }
     epochs.remove(cluster.id());
-    return new Watermark(cluster.id(), termId, commandCount, List.copyOf(epochs));
+    return new Watermark(
+        cluster.id(), change.term().id(), change.commandCount(), List.copyOf(epochs));
   }
 
   /** Only the current leader can commit this, and its state has every commit of its history. */
@@ -180,6 +206,7 @@ public final class WatermarkCheck {
   }
 
   private synchronized void recordReport(String workerId, boolean hasWatermark) {
+    firstReport.complete(true);
     if (hasWatermark && stragglerDeadlineNanos == null) {
       stragglerDeadlineNanos = System.nanoTime() + STRAGGLER_TIMEOUT.toNanos();
     }

@@ -45,6 +45,7 @@ import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes and restores backups on the leader. A restore that was interrupted can be repeated. */
 final class BackupOperations {
@@ -57,14 +58,16 @@ final class BackupOperations {
       Queue<SnapshotRecord> snapshots,
       Queue<JobRecord> jobs,
       Backup.Settings settings,
-      boolean hasUploadFiles) {
+      boolean hasUploadFiles,
+      @Nullable List<String> epochs) {
     PendingRestore(Backup backup) {
       this(
           backup.id(),
           new ArrayDeque<>(backup.snapshots()),
           new ArrayDeque<>(backup.jobs()),
           backup.settings(),
-          backup.hasUploadFiles());
+          backup.hasUploadFiles(),
+          backup.epochs());
     }
   }
 
@@ -127,7 +130,8 @@ final class BackupOperations {
             all.snapshots().stream().map(stored -> stored.withRestoredFile(null)).toList(),
             jobs,
             all.settings(),
-            withUploads);
+            withUploads,
+            all.epochs());
     JsonObject manifest =
         new JsonObject()
             .set("id", backup.id())
@@ -209,7 +213,7 @@ final class BackupOperations {
     try {
       if (!state.checkRestore(backup.id())) {
         // Once this is applied, so is each command of an earlier attempt.
-        log.submitCommand(new Command.BeginRestore(backup.id()));
+        log.submitCommand(new Command.BeginRestore(backup.id(), backup.epochs()));
       }
       if (!state.checkRestore(backup.id())) {
         while (!backup.snapshots().isEmpty()) {

@@ -7,10 +7,11 @@ import dev.keymine.common.Version;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.config.CoordinatorConfig;
 import dev.keymine.server.protocol.DescribeCoordinator;
+import dev.keymine.server.protocol.FetchLoss;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Asks the other coordinators for their state, on behalf of the leader. */
+/** Asks the other coordinators for their state. */
 record CoordinatorProbe(Transport transport) {
   private static final long TIMEOUT_MILLIS = 1_000;
 
@@ -23,6 +24,20 @@ record CoordinatorProbe(Transport transport) {
                 ? new CoordinatorView(
                     member.id(), member.apiUrl(), CoordinatorView.State.LEADER, Version.CURRENT)
                 : describeFollower(member));
+  }
+
+  /** Returns false for a silent leader too, whose exclusion a forced rejoin then demands. */
+  boolean hasLoss(String leaderId) {
+    try {
+      // The forced rejoin needs the rest of the time for which its client waits.
+      return Futures.await(
+              transport
+                  .send(leaderId, new FetchLoss())
+                  .orTimeout(TIMEOUT_MILLIS / 2, TimeUnit.MILLISECONDS))
+          .hasLoss();
+    } catch (KeymineException _) {
+      return false;
+    }
   }
 
   private CoordinatorView describeFollower(CoordinatorConfig.Member member) {

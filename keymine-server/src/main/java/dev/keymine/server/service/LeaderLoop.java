@@ -12,6 +12,7 @@ import dev.keymine.server.membership.WatermarkCheck;
 import dev.keymine.server.protocol.ConfirmLeader;
 import dev.keymine.server.protocol.DeliverResult;
 import dev.keymine.server.protocol.DescribeCoordinator;
+import dev.keymine.server.protocol.FetchLoss;
 import dev.keymine.server.protocol.FetchMembership;
 import dev.keymine.server.protocol.FetchSpecification;
 import dev.keymine.server.protocol.FindDeletedSnapshots;
@@ -68,6 +69,7 @@ public final class LeaderLoop implements AutoCloseable {
     router.register(
         DescribeCoordinator.class,
         _ -> new DescribeCoordinator.Reply(Version.CURRENT, store.isJoined()));
+    router.register(FetchLoss.class, _ -> new FetchLoss.Reply(findLoss() != null));
     router.register(Heartbeat.class, this::handleHeartbeat);
     router.register(
         FetchMembership.class, request -> getTerm().directory().getChanges(request.knownVersion()));
@@ -94,6 +96,21 @@ public final class LeaderLoop implements AutoCloseable {
   TermHistory.@Nullable Loss findLoss() {
     WatermarkCheck check = findWatermarkCheck();
     return check == null ? null : check.findLoss();
+  }
+
+  /** As {@link #findLoss}, after {@link WatermarkCheck#awaitFirstReport}. */
+  TermHistory.@Nullable Loss awaitLoss() {
+    WatermarkCheck check = findWatermarkCheck();
+    if (check == null) {
+      return null;
+    }
+    check.awaitFirstReport();
+    return check.findLoss();
+  }
+
+  /** Returns whether {@code leaderId} has recorded a loss, which this replica may not have yet. */
+  boolean hasLeaderLoss(String leaderId) {
+    return new CoordinatorProbe(transport).hasLoss(leaderId);
   }
 
   private @Nullable WatermarkCheck findWatermarkCheck() {

@@ -32,6 +32,15 @@ record LocalCoordinator(
         loss == null ? store.findRejoinWait() : new RejoinWait(List.of(), loss.formatReason()));
   }
 
+  /** Asks the leader too, since a follower applies a commit up to a second later. */
+  boolean hasLostCommits() {
+    String leaderId = store.getLeadership().leaderId();
+    return findLoss() != null
+        || (leaderId != null
+            && !leaderId.equals(config.getId())
+            && leaderLoop.hasLeaderLoss(leaderId));
+  }
+
   /** A follower knows the loss once it has caught up. */
   TermHistory.@Nullable Loss findLoss() {
     return store.isJoined()

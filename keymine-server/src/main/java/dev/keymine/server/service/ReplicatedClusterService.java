@@ -464,11 +464,13 @@ public final class ReplicatedClusterService implements ClusterService {
       throw new KeymineException(
           ErrorCode.PERMISSION_DENIED, "Only the built-in user 'admin' may force a rejoin");
     }
-    return store.forceRejoin(excludedIds, localNode.findLoss() != null);
+    return store.forceRejoin(excludedIds, localNode.hasLostCommits());
   }
 
   @Override
   public ClusterMetrics getMetrics() {
+    // The tokens and the verdicts of such a state are outdated.
+    requireNoLoss(localNode.findLoss());
     return ClusterMetrics.collect(state, leaderLoop.findTerm());
   }
 
@@ -546,7 +548,10 @@ public final class ReplicatedClusterService implements ClusterService {
   }
 
   private void requireNoLoss() {
-    TermHistory.Loss loss = leaderLoop.findLoss();
+    requireNoLoss(leaderLoop.awaitLoss());
+  }
+
+  private static void requireNoLoss(TermHistory.@Nullable Loss loss) {
     if (loss != null) {
       throw new KeymineException(ErrorCode.CONFLICT, loss.formatReason());
     }

@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param jobs final jobs only
  * @param hasUploadFiles whether the archive has the file of each upload
+ * @param epochs those that led to this state, and which a restore ends; null before release 0.5.0
  */
 public record Backup(
     String id,
     List<SnapshotRecord> snapshots,
     List<JobRecord> jobs,
     Settings settings,
-    boolean hasUploadFiles) {
+    boolean hasUploadFiles,
+    @Nullable List<String> epochs) {
   /** What a restore applies last, so that no user has access to an incomplete state. */
   public record Settings(
       List<UserRecord> users,

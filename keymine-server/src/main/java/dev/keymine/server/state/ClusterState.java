@@ -157,13 +157,9 @@ public final class ClusterState implements ReplicatedState {
     return termHistory;
   }
 
-  public synchronized long getCommandCount() {
-    return version;
-  }
-
-  /** Returns whether the state has no user, snapshot or job, and no restore has begun. */
-  public synchronized boolean isUnused() {
-    return restore == null && isEmpty();
+  /** Returns whether a restore has begun since the state has had epochs, that is, since 0.5.0. */
+  public synchronized boolean isRestored() {
+    return restore != null && restore.whole() != null;
   }
 
   public synchronized ActiveJobs getActiveJobs() {
@@ -388,7 +384,8 @@ public final class ClusterState implements ReplicatedState {
             series.findLegacyHistory(),
             series.listSeries(),
             users.listRevokedNames()),
-        /* hasUploadFiles= */ false);
+        /* hasUploadFiles= */ false,
+        termHistory.listEpochs());
   }
 
   /**
@@ -413,7 +410,8 @@ public final class ClusterState implements ReplicatedState {
     return false;
   }
 
-  private synchronized boolean isEmpty() {
+  /** Returns whether the state has no user, snapshot or job. */
+  public synchronized boolean isEmpty() {
     return listUsers().isEmpty() && snapshots.isEmpty() && jobs.listJobs().isEmpty();
   }
 
@@ -421,7 +419,12 @@ public final class ClusterState implements ReplicatedState {
     version++;
     notifyAll();
     try {
-      return new Command.Reply(null, changeState(command));
+      boolean isChange = isChange(command);
+      String value = changeState(command);
+      if (isChange) {
+        termHistory = termHistory.recordChange(version);
+      }
+      return new Command.Reply(null, value);
     } catch (RuntimeException e) {
       // Every replica fails in the same way. To rethrow would stop them all, again at each restart.
       KeymineException refusal = KeymineException.from(e);
@@ -429,12 +432,27 @@ public final class ClusterState implements ReplicatedState {
     }
   }
 
+  /**
+   * Returns whether {@code command} advances the watermark. What every leader commits by itself
+   * does not, or a start on an old copy would make the current state look rolled back.
+   */
+  private boolean isChange(Command command) {
+    return switch (command) {
+      case Command.StartTerm start ->
+          termHistory.terms().isEmpty()
+              ? !isEmpty()
+              : !termHistory.terms().getLast().epoch().equals(start.epoch());
+      case Command.RecordLoss _, Command.RegisterWorker _, Command.SetUploadWorkers _ -> false;
+      default -> true;
+    };
+  }
+
   @GuardedBy("this")
   private String changeState(Command command) {
     switch (command) {
       case Command.StartTerm(var epoch, var termId) ->
           termHistory = termHistory.addTerm(new TermHistory.Term(epoch, termId, version));
-      case Command.RecordLoss(var loss) -> termHistory = new TermHistory(termHistory.terms(), loss);
+      case Command.RecordLoss(var loss) -> termHistory = termHistory.withLoss(loss);
       case Command.RegisterWorker(var registration) -> workers.registerWorker(registration);
       case Command.SetWorkerDraining(var workerId, var draining) ->
           workers.setDraining(workerId, draining);
@@ -528,6 +546,9 @@ public final class ClusterState implements ReplicatedState {
               checkRestore(command.backupId()),
               command.exclusive(),
               command.whole());
+      if (command.epochs() != null) {
+        termHistory = termHistory.withRestoredEpochs(command.epochs());
+      }
     }
   }
 

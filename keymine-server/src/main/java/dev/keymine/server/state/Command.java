@@ -166,11 +166,16 @@ public sealed interface Command {
    *
    * @param exclusive see {@link RestoreStatus}; null in older log entries
    * @param whole the same
+   * @param epochs see {@link Backup#epochs}
    */
-  record BeginRestore(String backupId, @Nullable Boolean exclusive, @Nullable Boolean whole)
+  record BeginRestore(
+      String backupId,
+      @Nullable Boolean exclusive,
+      @Nullable Boolean whole,
+      @Nullable List<String> epochs)
       implements Command {
-    public BeginRestore(String backupId) {
-      this(backupId, true, true);
+    public BeginRestore(String backupId, @Nullable List<String> epochs) {
+      this(backupId, true, true, epochs);
     }
   }
 

@@ -63,7 +63,7 @@ class ClusterStateTest {
             .admitSnapshot(
                 created,
                 () -> {
-                  apply(new Command.BeginRestore("backup-1"));
+                  apply(new Command.BeginRestore("backup-1", null));
                   state.applyCommand(StateCodec.encodeValue(new Command.AddSnapshot(created)));
                   return "";
                 });
@@ -301,7 +301,7 @@ class ClusterStateTest {
     upgraded.readSnapshot(new ByteArrayInputStream(writeImage(upgraded)));
     upgraded.checkRestoreFinished("the reloaded state is blocked");
 
-    upgraded.applyCommand(StateCodec.encodeValue(new Command.BeginRestore("old")));
+    upgraded.applyCommand(StateCodec.encodeValue(new Command.BeginRestore("old", null)));
     upgraded.checkRestoreFinished("a repetition that fails blocks the state");
     assertThat(upgraded.openBackup("new").unfinishedRestoreId()).isEqualTo("old");
   }

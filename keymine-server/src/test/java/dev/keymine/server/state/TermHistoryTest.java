@@ -10,7 +10,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TermHistoryTest {
   @ParameterizedTest
-  @CsvSource({"0, 9, true", "0, 10, false", "1, 99, true", "lost, 5, false", "lost, 99, false"})
+  @CsvSource({
+    "0, 9, true",
+    "0, 10, false",
+    "1, 15, true",
+    "1, 16, false",
+    "lost, 5, false",
+    "lost, 99, false"
+  })
   void includesOnlyItsOwnPositions(String termId, long commandCount, boolean expected) {
     assertThat(createHistory(2).includesWatermark(createWatermark(termId, commandCount)))
         .isEqualTo(expected);
@@ -30,7 +37,7 @@ class TermHistoryTest {
     for (int i = 0; i < termCount; i++) {
       history = history.addTerm(new TermHistory.Term("epoch", String.valueOf(i), 10L * i));
     }
-    return history;
+    return history.recordChange(10L * termCount - 5);
   }
 
   private static Watermark createWatermark(String termId, long commandCount) {
