@@ -100,8 +100,9 @@ class FourthFormatTest {
                   .map(snapshot -> snapshot.get("name").asText()))
           .containsExactly("zips");
       assertThat(api.getJson("/jobs", token).get("jobs")).isEmpty();
-      assertThat(api.getJson("/user", token).get("reused_name").asBoolean())
-          .isEqualTo(name.equals("dora"));
+      assertThat(api.getJson("/user", token).get("reused_name").asBoolean()).isTrue();
     }
+    String token = api.addUser("{'name': 'erik'}");
+    assertThat(api.getJson("/user", token).get("reused_name").asBoolean()).isFalse();
   }
 }

@@ -14,6 +14,7 @@ import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobTable;
+import dev.keymine.server.state.SeriesTable;
 import dev.keymine.server.state.TermLog;
 import dev.keymine.server.state.UserRecord;
 import java.lang.System.Logger.Level;
@@ -165,12 +166,18 @@ public final class UserOperations {
   }
 
   /**
-   * Releases before 0.5.0 recorded no revoked names, but their snapshots and jobs show the owners.
+   * Releases before 0.5.0 recorded no revoked names, but their owners, readers and audit entries
+   * remain. A misspelled reader cannot be told from a revoked one.
    */
   private boolean isNameUsed(String name) {
     return state.readUsers(
             users -> users.findByName(name) != null || users.listRevokedNames().contains(name))
-        || state.listSnapshots().stream().anyMatch(view -> view.owner().equals(name))
+        || Stream.concat(
+                listAccesses().values().stream(), state.listDeletedSnapshots().values().stream())
+            .anyMatch(access -> access.owner().equals(name) || access.readers().contains(name))
+        || state.listRowAccesses().stream().anyMatch(access -> access.userName().equals(name))
+        || state.readSeries(SeriesTable::listSeries).stream()
+            .anyMatch(series -> series.owner().equals(name))
         || state.readJobs(JobTable::listJobs).stream()
             .anyMatch(job -> job.submission().owner().equals(name));
   }
