@@ -29,7 +29,8 @@ Always requiring `--expect-shards` is simplest, but burdens every small table. A
 command line needs restarts to change, so the size is replicated state. Removing a worker does not lower it.
 
 "A match on every worker" misses one empty disk of two under `disk*/t/*.csv`. An unmounted disk leaves a directory, so every directory
-that a wildcard enters needs a match. An empty partition is refused for the same reason, and needs the count.
+that a wildcard enters needs a match. An empty partition is refused for the same reason, and needs the count. Release 0.5.0 replaced this check by a mandatory statement of the
+files, whose opt-out `any` has no such check ([file-sets](file-sets.md)).
 
 Content cannot tell a diverged replica from another shard. The evidence used is the number of copies with `--equal-files replicas`, and
 equal file names without it. Two cases remain: without the option or a count, replicas with different names of which every one has
