@@ -56,6 +56,17 @@ class RollbackTest {
   }
 
   @Test
+  void refusesMetrics() throws Exception {
+    startWithOldCopy(1, 1);
+    replaceDisks("old");
+    assertRefusal("rolled back");
+
+    try (TestApi api = new TestApi(cluster)) {
+      assertThat(api.getStatus("/../../metrics", cluster.getAdminToken())).isEqualTo(409);
+    }
+  }
+
+  @Test
   void servesAgainOnCurrentDisks() throws IOException {
     startWithOldCopy(3, 1);
     replaceDisks("old");
@@ -283,7 +294,7 @@ class RollbackTest {
     for (Runnable request :
         List.<Runnable>of(
             leader::getClusterSize,
-            leader::getMetrics,
+            leader::checkLocalState,
             () -> leader.setClusterSize(User.ADMIN, 9))) {
       assertThatThrownBy(request::run)
           .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)

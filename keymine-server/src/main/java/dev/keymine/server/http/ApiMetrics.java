@@ -37,6 +37,8 @@ final class ApiMetrics {
   }
 
   void sendMetrics(Exchange exchange) throws IOException {
+    // A rolled-back state accepts revoked tokens.
+    service.checkLocalState();
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
     writer.write(text, ClusterGauges.collectGauges(service.getMetrics(), exchange.getCaller()));

@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * omit the others. The owner of a job can always read its status.
  *
  * <p>On a coordinator that is not the leader, all methods but {@link #authenticateLocally}, {@link
- * #getNodeStatus}, {@link #forceRejoin} and {@link #getMetrics} throw {@link
- * LeaderRedirectException}. Other failures are {@code KeymineException}s. After {@code UNAVAILABLE}
- * a change may or may not have been made.
+ * #getNodeStatus}, {@link #checkLocalState}, {@link #forceRejoin} and {@link #getMetrics} throw
+ * {@link LeaderRedirectException}. Other failures are {@code KeymineException}s. After {@code
+ * UNAVAILABLE} a change may or may not have been made.
  */
 public interface ClusterService {
   /**
@@ -217,4 +217,7 @@ public interface ClusterService {
 
   /** Returns this coordinator's own figures, without contacting another node. */
   ClusterMetrics getMetrics();
+
+  /** Throws {@code CONFLICT} if this coordinator knows that its state was rolled back or lost. */
+  void checkLocalState();
 }

@@ -468,9 +468,12 @@ public final class ReplicatedClusterService implements ClusterService {
   }
 
   @Override
-  public ClusterMetrics getMetrics() {
-    // The tokens and the verdicts of such a state are outdated.
+  public void checkLocalState() {
     requireNoLoss(localNode.findLoss());
+  }
+
+  @Override
+  public ClusterMetrics getMetrics() {
     return ClusterMetrics.collect(state, leaderLoop.findTerm());
   }
 
