@@ -1,5 +1,6 @@
 package dev.keymine.cli;
 
+import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.client.json.JsonObject;
@@ -10,14 +11,13 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.FileUtils;
 
 /** One follower of three coordinators is paused while the other restarts, so the cluster waits. */
 final class CoordinatorOutage implements AutoCloseable {
   private final ClusterFixture fixture;
   private final String pausedId;
   private final JsonObject restartedCoordinator;
-  private final CompletableFuture<Void> restart;
 
   CoordinatorOutage(ClusterFixture fixture) {
     this.fixture = fixture;
@@ -27,7 +27,7 @@ final class CoordinatorOutage implements AutoCloseable {
     restartedCoordinator = followers.getFirst();
     sendSignal("STOP");
     fixture.killNode(restartedCoordinator.getString("id"));
-    restart = CompletableFuture.runAsync(this::startNodes, Thread::startVirtualThread);
+    fixture.cluster().startNode(restartedCoordinator.getString("id"));
   }
 
   String getPausedId() {
@@ -47,19 +47,16 @@ final class CoordinatorOutage implements AutoCloseable {
     }
   }
 
-  /** Resumes the paused coordinator, and waits until all are ready. */
+  /**
+   * Resumes the paused coordinator, which must exit since a forced rejoin has excluded it. Then
+   * replaces it, and waits until all are ready.
+   */
   @Override
-  public void close() {
+  public void close() throws IOException {
     sendSignal("CONT");
-    Futures.await(restart);
-  }
-
-  private void startNodes() {
-    try {
-      fixture.cluster().startNodes();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    waitUntil(pausedId + " has exited", () -> fixture.cluster().findProcess(pausedId).isEmpty());
+    FileUtils.deleteDirectory(fixture.cluster().getStateDirectory(pausedId).toFile());
+    fixture.cluster().startNodes();
   }
 
   private List<String> fetchAwaitedIds(DescribedApi api) {

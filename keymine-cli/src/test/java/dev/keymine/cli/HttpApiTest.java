@@ -368,7 +368,7 @@ class HttpApiTest {
   /** Runs last, because it deletes the job and removes a worker. */
   @Test
   @Order(Integer.MAX_VALUE)
-  void implementsEveryDescribedOperation() {
+  void implementsEveryDescribedOperation() throws IOException {
     for (Operation operation : api.listOperations()) {
       // Other tests cover a restore and the results of rule jobs.
       if (operation.method().equals("GET")
