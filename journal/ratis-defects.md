@@ -43,6 +43,12 @@ The log worker ignores an `IOException` of any task below its last written index
 stops the server. Keymine also truncates before it installs a snapshot, and there the conflicting entries stayed on disk. The member now stops
 (`stopsWhenTruncationBeforeSnapshotFails` failed before).
 
+## A shared registry of metrics
+
+`DamagedStorageTest` once failed with a `NullPointerException`. Ratis keeps one registry for each member and group id in a JVM, and `RefCountingMap.put` increments its count outside
+the map's `compute`, so it can return null beside removals of that key. Concurrent test clusters have equal ids; a coordinator process has one member. The tests of `keymine-raft` now
+load a provider that shares nothing. The cause comes from the source: the race was not reproduced.
+
 ## The others
 
 These verdicts come from the source of 3.3.1 and of Keymine, not from tests.

@@ -419,7 +419,7 @@ public final class ClusterState implements ReplicatedState {
     version++;
     notifyAll();
     try {
-      boolean isChange = isChange(command);
+      boolean isChange = termHistory.isChange(command, this::isEmpty);
       String value = changeState(command);
       if (isChange) {
         termHistory = termHistory.recordChange(version);
@@ -430,21 +430,6 @@ public final class ClusterState implements ReplicatedState {
       KeymineException refusal = KeymineException.from(e);
       return new Command.Reply(refusal.getCode(), String.valueOf(refusal.getMessage()));
     }
-  }
-
-  /**
-   * Returns whether {@code command} advances the watermark. What every leader commits by itself
-   * does not, or a start on an old copy would make the current state look rolled back.
-   */
-  private boolean isChange(Command command) {
-    return switch (command) {
-      case Command.StartTerm start ->
-          termHistory.terms().isEmpty()
-              ? !isEmpty()
-              : !termHistory.terms().getLast().epoch().equals(start.epoch());
-      case Command.RecordLoss _, Command.RegisterWorker _, Command.SetUploadWorkers _ -> false;
-      default -> true;
-    };
   }
 
   @GuardedBy("this")

@@ -3,6 +3,7 @@ package dev.keymine.server.state;
 import dev.keymine.server.protocol.Watermark;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,21 @@ public record TermHistory(
 
   TermHistory withLoss(Loss next) {
     return new TermHistory(terms, restoredEpochs, lastChange, next);
+  }
+
+  /**
+   * Returns whether {@code command} advances the watermark. What every leader commits by itself
+   * does not, or a start on an old copy would make the current state look rolled back.
+   */
+  boolean isChange(Command command, BooleanSupplier isStateEmpty) {
+    return switch (command) {
+      case Command.StartTerm start ->
+          terms.isEmpty()
+              ? !isStateEmpty.getAsBoolean()
+              : !terms.getLast().epoch().equals(start.epoch());
+      case Command.RecordLoss _, Command.RegisterWorker _, Command.SetUploadWorkers _ -> false;
+      default -> true;
+    };
   }
 
   /** Does nothing for a log entry of a release before 0.5.0, which has no term. */
