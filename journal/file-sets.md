@@ -61,6 +61,8 @@ A test of the first version found three kinds of wrong answer. Each came from a 
 | `profile t/*` read `a.csv.bak`, and missed an absent file of a Databricks commit. `t/train-*` missed one of an `N-of-M` set | A named path was trusted, and only a list of all files with one extension counted as an expansion | A copy is accepted only if it is named and its original is not, as in `t t/a.csv.bak`. An absent file is missing if some `PREFIX*SUFFIX` matches it and the named files, and no other file |
 | A commit on one worker did not remove a file on another, a start marker refused a job whose commit lay elsewhere, and a worker with only `_unknown.csv` reported nothing | Workers sent verdicts | They send the markers' content, one hidden file of each extension, and `_SUCCESS` where it lies. The leader applies them to all listings |
 | `part-00000.bak`, `Copy of orders.csv`, `#orders.csv#` and `orders_backup_20260101.csv` were read | Separate patterns for a suffix and an infix, which needed an extension | One rule: the added text, wherever it is, has a letter, `~`, `#` or `(` |
+| `orders.bak` was read beside `orders.csv` | No name contains the other | Equal names with different extensions of letters are refused, except for the two letters of `split`. The cost is `sales.jan` beside `sales.feb` |
+| A link `first.csv` to a file that a commit had removed was read, and `latest.csv -> part-1.csv` made a gap | A file had the first of its names in sorted order | It has its own name |
 
 Inferring one wildcard was rejected. The narrowest, `train-0000*-of-00012.csv`, does not match the lost files 10 and 11, and there are several widest ones. Instead, each unlisted file is reduced
 to how much of the common prefix and suffix it has. A worker sends one file for each such pair, so two named files beside a million others cost a few findings.

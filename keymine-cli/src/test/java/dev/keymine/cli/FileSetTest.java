@@ -182,6 +182,40 @@ class FileSetTest {
   }
 
   @Test
+  void refusesAHiddenDanglingLinkOnlyWithTheExtensionOfAShard() throws IOException {
+    String table = writeTable("a.csv");
+    Files.createSymbolicLink(getRoot().resolve(table + "/.notes.txt"), Path.of("absent"));
+    checkLocally(List.of(table)).assertSuccess();
+    Files.createSymbolicLink(getRoot().resolve(table + "/_b.csv"), Path.of("absent"));
+    checkLocally(List.of(table)).assertFailure(2, "_b.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          part-0.csv part-1.csv part-2.csv                            |part-1.csv|3
+          x-0-of-2.csv x-1-of-2.csv                                   |x-0-of-2.csv|2
+          b.csv c.csv _committed_1:{'added':['c.csv'],'removed':['b.csv']}|b.csv|1
+          b.csv c.csv _committed_1:{'added':['c.csv'],'removed':['b.csv']}|c.csv|1
+          """)
+  void judgesALinkedFileByItsOwnName(String layout, String target, long expectedRowCount)
+      throws IOException {
+    String table = writeTable(layout);
+    Files.createSymbolicLink(getRoot().resolve(table + "/alias.csv"), Path.of(target));
+    assertThat(checkLocally(List.of(table)).parseOutput().getLong("row_count"))
+        .isEqualTo(expectedRowCount);
+  }
+
+  @Test
+  void omitsTheParquetSummariesThatAShellExpanded() throws IOException {
+    checkLocally(expandGlob(writeTable("a.csv _metadata:x _common_metadata:y"), "*"))
+        .assertSuccess();
+  }
+
+  @Test
   void refusesAFilterThatSelectsOneOfTwoSpellings() throws IOException {
     String table = writeTable("z=NULL/a.csv z=__HIVE_DEFAULT_PARTITION__/a.csv");
     readEverywhere(table, null, "--where", "z IS NULL")

@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finds a name that is that of another file of its directory with text added: before it, before an
- * extension, or after it. The added text is set off by a character that is no letter or digit.
+ * extension, or after it. The added text is set off by a character that is no letter or digit. It
+ * may also replace the last extension.
  */
 final class CopyNames {
   /** A number alone marks a rotated file or a further part, with rows of its own. */
@@ -21,6 +22,11 @@ final class CopyNames {
   private static final Pattern HIVE_INSERT_NAME = Pattern.compile("\\d{6}_\\d+_copy_\\d+(\\..*)?");
 
   private static final Pattern EXTENSIONS = Pattern.compile("(?:\\.\\p{Alpha}\\p{Alnum}*){0,3}");
+
+  private static final Pattern LETTER_EXTENSION = Pattern.compile("\\.\\p{Alpha}+");
+
+  /** As in {@code data.aa} and {@code data.ab}, which {@code split} writes. */
+  private static final int SPLIT_SUFFIX_LENGTH = ".aa".length();
 
   /** Each path is split at its end, and before each of its last extensions. */
   private final Map<String, List<String>> extensionsByStem = new HashMap<>();
@@ -54,7 +60,8 @@ final class CopyNames {
         if (end > start && stemLengths.get(end - start)) {
           String stem = directory + name.substring(start, end);
           for (String extensions : extensionsByStem.getOrDefault(stem, List.of())) {
-            if (addsCopyText(name, start, end, extensions)) {
+            if (addsCopyText(name, start, end, extensions)
+                || (start == 0 && replacesExtension(name.substring(end), extensions))) {
               originals.add(stem + extensions);
             }
           }
@@ -76,6 +83,13 @@ final class CopyNames {
     boolean isHiveInsert =
         HIVE_INSERT_NAME.matcher(name).matches() && addedText.matches("_copy_\\d+");
     return COPY_TEXT.matcher(addedText).find() && !isHiveInsert;
+  }
+
+  private static boolean replacesExtension(String extension, String original) {
+    return !extension.equals(original)
+        && Math.max(extension.length(), original.length()) > SPLIT_SUFFIX_LENGTH
+        && LETTER_EXTENSION.matcher(extension).matches()
+        && LETTER_EXTENSION.matcher(original).matches();
   }
 
   private static boolean isBoundary(String name, int index) {

@@ -37,6 +37,7 @@ import java.util.stream.Stream;
 final class DirectoryInspector {
   private static final String TEMPORARY_NAME = "_temporary";
   private static final String SUCCESS_NAME = "_SUCCESS";
+  private static final Set<String> PARQUET_SUMMARY_NAMES = Set.of("_metadata", "_common_metadata");
   private static final int MAX_CONCURRENT_MARKERS = 16;
 
   /** Ignores the suffix of a compression. */
@@ -121,6 +122,7 @@ final class DirectoryInspector {
   private boolean isMarker(String path) {
     String name = FilePaths.getName(path);
     return name.equals(SUCCESS_NAME)
+        || PARQUET_SUMMARY_NAMES.contains(name)
         || name.endsWith(GlobExpander.DIRECTORY_MARKER_SUFFIX)
         || DatabricksCommits.MARKER_NAME.matcher(name).matches()
         || (name.indexOf('=') > 0
@@ -243,13 +245,24 @@ final class DirectoryInspector {
     Set<String> extensions = new HashSet<>(Set.of(""));
     paths.forEach(path -> {
       String extension = parseExtension(FilePaths.getName(path));
-      if (!extensions.contains(extension)
-          && findFile(path).filter(file -> file.sizeBytes() > 0).isPresent()
-          && !entries.isListed(path)) {
+      if (!extensions.contains(extension) && mayHaveUnlistedRows(path)) {
         extensions.add(extension);
         findings.add(new Finding(kind, path));
       }
     });
+  }
+
+  /** A dangling link counts, and is ignored later unless it has the extension of a shard. */
+  private boolean mayHaveUnlistedRows(String path) {
+    try {
+      return findFile(path).filter(file -> file.sizeBytes() > 0).isPresent()
+          && !entries.isListed(path);
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   private void readJobMarkers(Set<String> listedPaths) {

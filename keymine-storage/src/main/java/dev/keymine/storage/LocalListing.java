@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -74,7 +75,9 @@ public final class LocalListing implements DirectoryInspector.Entries {
     List<Finding> findings = new ArrayList<>();
     Map<Object, List<Set<String>>> filesByInode = new LinkedHashMap<>();
     pathsByRealPath.forEach((realPath, paths) ->
-        filesByInode.computeIfAbsent(readInode(realPath), _ -> new ArrayList<>(1)).add(paths));
+        filesByInode
+            .computeIfAbsent(readInode(realPath), _ -> new ArrayList<>(1))
+            .add(sortPaths(realPath, paths)));
     filesByInode.values().forEach(files -> selectPaths(files, aliasesByPath, findings));
     InputErrors.checkFileCount(aliasesByPath.size());
     List<String> paths = List.copyOf(aliasesByPath.keySet());
@@ -139,6 +142,15 @@ public final class LocalListing implements DirectoryInspector.Entries {
 
   private boolean isDirectory(String directory) {
     return new LocalStore(root).isDirectory(directory + ".");
+  }
+
+  /** Markers and numbered sets know a file by its own name, so that precedes the names of links. */
+  private static Set<String> sortPaths(Path realPath, Set<String> paths) {
+    return paths.size() == 1
+        ? paths
+        : paths.stream()
+            .sorted(Comparator.comparing(path -> !realPath.endsWith(FilePaths.getName(path))))
+            .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   /**

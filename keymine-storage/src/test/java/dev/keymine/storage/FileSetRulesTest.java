@@ -66,6 +66,7 @@ class FileSetRulesTest {
         "000000_0 000000_0_copy_1 000000_0_copy_2",
         "000000_0.gz 000000_0_copy_1.gz",
         "a.csv 2027_a.csv ba.csv",
+        "a.csv.aa a.csv.ab",
         "p-0.c000.snappy.parquet p-0.c001.snappy.parquet",
         "a.csv a_2.csv",
         "a.csv b_old.csv"
@@ -78,10 +79,17 @@ class FileSetRulesTest {
   @CsvSource(
       quoteCharacter = '`',
       value = {
-        "part-00000,part-00000.bak", "000000_0,000000_0~", "000000_0,000000_0_copy_1.bak",
-            "a.csv,a_backup_20260101.csv", "a.csv,a_copy_1.csv",
-        "a.csv,Kopie von a.csv", "a.csv,`#a.csv#`", "a.csv,a (1).csv", "a.csv,old-a.csv.gz",
-            "a.csv.gz,a_v2.csv.gz"
+        "part-00000,part-00000.bak",
+        "000000_0,000000_0~",
+        "000000_0,000000_0_copy_1.bak",
+        "a.csv,a_backup_20260101.csv",
+        "a.csv,a_copy_1.csv",
+        "a.csv,Kopie von a.csv",
+        "a.csv,`#a.csv#`",
+        "a.csv,a (1).csv",
+        "a.csv,a.bak",
+        "a.csv,old-a.csv.gz",
+        "a.csv.gz,a_v2.csv.gz"
       })
   void refusesANameWithAddedText(String original, String copy) {
     assertThatThrownBy(() -> checkPaths(List.of(original, copy)))
