@@ -149,17 +149,14 @@ class SnapshotBuilderTest {
   }
 
   @Test
-  void workerWithoutFilesNeedsShardCount() throws IOException {
+  void noticesAWorkerWithoutFilesOnlyByTheCount() throws IOException {
     addWorker("a.csv", HEADER + "1,Oslo\n");
     addWorker();
-    assertRefused(
-        () -> buildSnapshot(NO_SHARD_COUNT, EqualFiles.REFUSE),
-        ErrorCode.INVALID_INPUT,
-        "--expect-shards");
     assertRefused(
         () -> buildSnapshot(2, EqualFiles.REFUSE), ErrorCode.INVALID_INPUT, "Found 1 shards");
     assertThat(scanCount).hasValue(0);
     assertThat(buildSnapshot(1, EqualFiles.REFUSE).countRows()).isEqualTo(1);
+    assertThat(buildOnCluster(2, ANY_SHARD_COUNT, EqualFiles.REFUSE, "*").countRows()).isEqualTo(1);
   }
 
   @Test
@@ -182,7 +179,7 @@ class SnapshotBuilderTest {
   }
 
   @Test
-  void refusesOneEmptyDiskOfTwo() throws IOException {
+  void noticesOneEmptyDiskOfTwoOnlyByTheCount() throws IOException {
     addWorker("disk1/t/a.csv", HEADER + "1,Oslo\n", "disk2/t/b.csv", HEADER + "2,Oslo\n");
     addWorker("disk1/t/c.csv", HEADER + "3,Oslo\n");
     Files.createDirectory(directory.resolve("w1/disk2"));
@@ -191,10 +188,8 @@ class SnapshotBuilderTest {
             .map(patterns -> patterns.split(" "))
             .toList();
     for (String[] patterns : patternLists) {
-      assertRefused(
-          () -> buildOnCluster(2, NO_SHARD_COUNT, EqualFiles.REFUSE, patterns),
-          ErrorCode.INVALID_INPUT,
-          "--expect-shards");
+      assertThat(buildOnCluster(2, ANY_SHARD_COUNT, EqualFiles.REFUSE, patterns).countRows())
+          .isEqualTo(3);
       assertRefused(
           () -> buildOnCluster(2, 4, EqualFiles.REFUSE, patterns),
           ErrorCode.INVALID_INPUT,
@@ -470,7 +465,8 @@ class SnapshotBuilderTest {
           "copy of t/a.csv");
     }
     assertThat(buildOnCluster(1, 2, EqualFiles.DISTINCT, "t").countRows()).isEqualTo(2);
-    assertThat(buildPatterns("t/a.csv", "t/" + name).countRows()).isEqualTo(2);
+    assertRefused(() -> buildPatterns("t/a.csv", "t/" + name), ErrorCode.INVALID_INPUT, "copy of");
+    assertThat(buildPatterns("t", "t/" + name).countRows()).isEqualTo(2);
   }
 
   @Test
