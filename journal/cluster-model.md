@@ -63,7 +63,7 @@ These differences from 0.4.0 are deliberate:
 
 ## Second step: delete what exists twice
 
-The engine and the kernel had 59,295 lines in `src/main`, against 58,652 at 966a3185. They now have 58,271, with 11 from other changes.
+The engine and the kernel had 59,295 lines in `src/main`, against 58,652 at 966a3185. This step left 58,271, with 11 from other changes. The move of the file-set rules to `keymine-storage` is not counted.
 
 | Change | Lines |
 |---|---|
@@ -72,6 +72,7 @@ The engine and the kernel had 59,295 lines in `src/main`, against 58,652 at 966a
 | One each of: tuple index, per-thread states, lookup of a worker's copy, acknowledgement of a request. Constructors that only tests called, and 18 getters within a package | -330 |
 
 Shared helpers added 110 lines to other modules: `StoredCodec`, `RequestRouter.registerAction`, `Compute.runWithStates` and `Shard.getFileOn`.
+The fault suites passed. No benchmark was run for this step.
 
 **The estimate of 400 lines for the snapshot pipelines was wrong.** They shared schema inference, the scan and the last steps, which are now written once. Most of their
 lines are checks that apply to only one kind of table: replicas and coverage for local files, and versions, ranges and recorded row counts for shared ones. Their two verifications stay for that reason.
@@ -99,3 +100,4 @@ shared files choose as before. Readers of files now start on a shard's first rep
 ### Kernels in the property tests
 
 A worker loads the vector kernel only after about a CPU second of search, which small tables never reach. `EngineScenario` now gives it to every second worker, if the processor supports it.
+With an exception planted in `Vector512Kernel.comparePairs`, all 19 tests of `EnginePropertyTest` fail.
