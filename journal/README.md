@@ -16,6 +16,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [parquet-reader](parquet-reader.md) | Parquet reader |
 | | [sources](sources.md) | Delta, Iceberg and S3 tables |
 | | [foreign-formats](foreign-formats.md) | What other systems record beside their values, and the last guesses of the CSV reader |
+| | [earlier-snapshots](earlier-snapshots.md) | The migration of a snapshot of an earlier release |
 | | [hung-disk-in-a-scan](hung-disk-in-a-scan.md) | Why a scan has no timeout |
 | Encoding | [encoding-staging](encoding-staging.md) | Staging and digit templates |
 | | [encoding-dictionaries](encoding-dictionaries.md) | Partitioned dictionaries |

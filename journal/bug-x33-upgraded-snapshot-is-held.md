@@ -36,7 +36,7 @@ One request and one small file on each worker for each profile of such a snapsho
 
 ## Replaced in 0.5.0
 
-The leader now reads the shapes before the first job of any kind on such a snapshot, and commits them (`ColumnShapeMigration`). The earlier guess that this "does not help the first profile" was wrong: an upgrade
+The leader now reads the shapes before the first job of any kind on such a snapshot, and commits them (now a part of `SnapshotMigration`). The earlier guess that this "does not help the first profile" was wrong: an upgrade
 deletes the caches, so a job has always read the files before they can be missed. `SavedShapes` and `ShapeCollector` are gone. If the file is missing then, the job fails instead of being held.
 
 Rejected: a background migration of all snapshots, which reads the largest file of every old night, and retries forever for deleted ones. Unknown shapes for such snapshots: that is W30 for every job.

@@ -84,4 +84,5 @@ These are conventions, and the manual states them.
 
 - `20261231 >= 202701` compares dates of two lengths, or two account numbers. `1.10` and `1.9` are versions, or decimals. Both pairs are plain numbers.
 - `2027-01-07 08:00-12:00` is a time with an offset, or a delivery window. It is ISO 8601, and is read as such. Without a date, that form needs a declaration.
-- A snapshot of 0.4.0 has not recorded that its categories are ordered, and has typed Delta's local partitions as UTC. It must be created again.
+
+A snapshot of 0.4.0 gets its ordered categories and local partitions from [a migration](earlier-snapshots.md).

@@ -58,10 +58,8 @@ an existing option, so the stored dialect and the API have no new field.
 
 ## Stored snapshots
 
-An upgrade deletes the caches and reuses no result, so a job on a stored snapshot reads its files again. Each check is therefore in the reader, which needs no migration.
+An upgrade deletes the caches and reuses no result, so a job on a stored snapshot reads its files again. The checks of rows are therefore in the reader.
 A wrong guess: that this would fail the job. On an upgraded cluster, 8 of 14 snapshots were held instead, because a refusal of a scanned file was taken for a changed file.
 A worker now compares the checksum and reads the file once more; a second refusal of an unchanged file fails the job with its cause.
 
-The same run showed that a collation which only the Delta log records gave the wrong answer again. `StoredField.honorsFeatures` tells the Delta snapshots of 0.4.0 from later ones,
-and each job on one replays the log. That also finds mapping without the feature. A check of the data files for it failed: it refused a stored snapshot of the fixtures that is right.
-Two faults leave no trace: a skipped title, which may have been requested, and what only the log records once the log has expired.
+The same run showed that a collation which only the Delta log records gave the wrong answer again. [One migration](earlier-snapshots.md) now finds what a reader cannot.

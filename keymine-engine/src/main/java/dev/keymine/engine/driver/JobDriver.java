@@ -30,9 +30,6 @@ public final class JobDriver {
     ClusterSession session = new ClusterSession(context, job, kind.waitsForShards());
     boolean hasResult = false;
     try {
-      LegacyDeltaSchemas legacySchemas = new LegacyDeltaSchemas(session.workers, session.client);
-      legacySchemas.checkSnapshot(specification.snapshot());
-      specification.referencedSnapshots().forEach(legacySchemas::checkSnapshot);
       R result = kind.computeResult(session, specification);
       hasResult = true;
       return result;

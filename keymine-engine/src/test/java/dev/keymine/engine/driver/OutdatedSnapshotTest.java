@@ -1,6 +1,5 @@
 package dev.keymine.engine.driver;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,9 +14,6 @@ import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.Snapshot;
-import dev.keymine.storage.spi.StoredField;
-import dev.keymine.storage.spi.TableColumn;
-import dev.keymine.storage.spi.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,48 +49,6 @@ class OutdatedSnapshotTest {
         .isThrownBy(() ->
             ShardChecksums.checkNotOutdated(
                 storage, ShardFile.ofLocalPath("t.csv"), snapshot.schema(), shard.checksum()));
-  }
-
-  @Test
-  void failsOnWhatOnlyTheDeltaLogRecords() throws IOException {
-    Path data =
-        Files.copy(
-            Path.of("../keymine-storage/src/test/resources/footers/no-statistics.parquet"),
-            directory.resolve("a.parquet"));
-    Path commit =
-        Files.createDirectories(directory.resolve("_delta_log")).resolve("%020d.json".formatted(0));
-    String log =
-        """
-        {"protocol":{"minReaderVersion":1,"minWriterVersion":7,"writerFeatures":["collations"]}}
-        {"metaData":{"id":"t","format":{"provider":"parquet","options":{}},"schemaString":"{'type':'struct','fields':[{'name':'a','type':'string','nullable':true,'metadata':{'__COLLATIONS':{'a':'spark.UTF8_BINARY'}}}]}","partitionColumns":[],"configuration":{}}}
-        {"add":{"path":"a.parquet","partitionValues":{},"size":%d,"modificationTime":1,"dataChange":true}}
-        """
-            .formatted(Files.size(data))
-            .replace("'", "\\\"");
-    Files.writeString(commit, log);
-    Snapshot snapshot = createSnapshot(directory);
-    TableColumn column = snapshot.schema().columns().getFirst();
-    StoredField field = new StoredField(-1, column.field().paths(), null, false, 0, false);
-    Snapshot stored =
-        new Snapshot(
-            snapshot.id(),
-            snapshot.name(),
-            TableSchema.ofFields(List.of(TableColumn.ofField("a", column.type(), field))),
-            snapshot.shards(),
-            snapshot.source(),
-            snapshot.columnShapes());
-    assertThat(runJob(stored)).isNotNull();
-    Files.writeString(commit, log.replace("UTF8_BINARY", "UTF8_LCASE"));
-    assertThatThrownBy(() -> runJob(stored))
-        .hasMessageContainingAll("UTF8_LCASE", "create the snapshot again");
-    Files.writeString(
-        commit,
-        log.replace(
-                "\\\"__COLLATIONS",
-                "\\\"delta.columnMapping.physicalName\\\":\\\"c1\\\",\\\"__COLLATIONS")
-            .replace(
-                "\"configuration\":{", "\"configuration\":{\"delta.columnMapping.mode\":\"name\""));
-    assertThatThrownBy(() -> runJob(stored)).hasMessageContaining("column mapping");
   }
 
   private Snapshot createSnapshot(Path path) throws IOException {

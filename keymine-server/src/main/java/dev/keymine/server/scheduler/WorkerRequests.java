@@ -30,7 +30,7 @@ import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.StoredResult;
 import dev.keymine.server.state.TermLog;
-import dev.keymine.server.state.migration.ColumnShapeMigration;
+import dev.keymine.server.state.migration.SnapshotMigration;
 import dev.keymine.storage.spi.Snapshot;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -137,12 +137,12 @@ public final class WorkerRequests {
     JobSubmission submission = job.submission();
     checkProfiledKeys(submission);
     JobOptions options = submission.options();
-    ColumnShapeMigration.checkStructNames(
+    SnapshotMigration.checkStructNames(
         state.getSnapshot(submission.snapshotName()).snapshot(), options.listColumnNames());
     JobTag tag =
         new JobTag(job.getId(), request.driver().epoch(), submission.owner(), options.priority());
-    ColumnShapeMigration migration =
-        new ColumnShapeMigration(
+    SnapshotMigration migration =
+        new SnapshotMigration(
             state,
             log,
             transport,
@@ -152,6 +152,8 @@ public final class WorkerRequests {
             .map(binding -> migration.migrateSnapshot(tag, binding.name(), binding.id()))
             .toList();
     Snapshot snapshot = snapshots.getFirst();
+    // The job was submitted before a migration may have changed a column.
+    var _ = options.checkColumns(snapshot.schema());
     return new JobSpecification(
         tag,
         snapshot,

@@ -31,7 +31,7 @@ import dev.keymine.server.state.SnapshotRecord;
 import dev.keymine.server.state.StateCodec;
 import dev.keymine.server.state.TermLog;
 import dev.keymine.server.state.WorkerRecord;
-import dev.keymine.server.state.migration.ColumnShapeMigration;
+import dev.keymine.server.state.migration.SnapshotMigration;
 import dev.keymine.storage.spi.Snapshot;
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
@@ -138,10 +138,22 @@ final class SnapshotOperations {
     JobTag tag =
         new JobTag(
             "explain-" + Identifiers.generateId(), 1, caller.id(), JobOptions.Priority.NORMAL);
-    ColumnShapeMigration.checkStructNames(
+    SnapshotMigration.checkStructNames(
         view.snapshot(), Stream.concat(lhs.stream(), Stream.ofNullable(rhs)));
-    ExplainItem request = new ExplainItem(tag, view.snapshot(), lhs, rhs, distinct);
-    return explainLimit.runLimited(caller, () -> transport.call(selectWorker(view), request));
+    SnapshotMigration migration =
+        new SnapshotMigration(
+            state,
+            log,
+            transport,
+            workerId -> directory.getLiveness(workerId) != WorkerDirectory.Liveness.DEAD);
+    return explainLimit.runLimited(
+        caller,
+        () -> {
+          String workerId = selectWorker(view);
+          Snapshot snapshot =
+              migration.migrateSnapshot(tag, view.snapshot().name(), view.snapshot().id());
+          return transport.call(workerId, new ExplainItem(tag, snapshot, lhs, rhs, distinct));
+        });
   }
 
   /** Interrupts the scans. Their clients repeat the request at the next leader. */

@@ -468,8 +468,8 @@ public final class ClusterState implements ReplicatedState {
           snapshots.updateSnapshot(name, snapshotId, stored -> stored.withUploadWorkers(workerIds));
       case Command.ReleaseRestoredFile(var name, var snapshotId) ->
           snapshots.updateSnapshot(name, snapshotId, stored -> stored.withRestoredFile(null));
-      case Command.AddColumnShapes(var name, var snapshotId, var shapes) ->
-          snapshots.updateSnapshot(name, snapshotId, stored -> stored.withMigratedShapes(shapes));
+      case Command.MigrateSnapshot(var name, var snapshotId, var schema, var verdict) ->
+          snapshots.updateSnapshot(name, snapshotId, stored -> stored.withVerdict(schema, verdict));
       case Command.RecordRowAccess(var access) -> auditLog.addEntry(access);
       case Command.BeginRestore begin -> beginRestore(begin);
       case Command.RestoreSnapshot(var snapshot) -> snapshots.addSnapshot(snapshot);

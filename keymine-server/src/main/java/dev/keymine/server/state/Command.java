@@ -7,10 +7,10 @@ import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.lattice.ColumnShape;
 import dev.keymine.server.auth.SnapshotAccess;
 import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.storage.spi.TableSchema;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -127,8 +127,9 @@ public sealed interface Command {
   /** Completes a check that a release before 0.4.0 stored. A deleted job is skipped. */
   record AddBaseline(String jobId, RowCountBaseline baseline) implements Command {}
 
-  /** Completes a snapshot that a release before 0.4.0 stored. */
-  record AddColumnShapes(String name, String snapshotId, List<ColumnShape> shapes)
+  /** Completes a snapshot that a release before 0.5.0 stored. */
+  record MigrateSnapshot(
+      String name, String snapshotId, TableSchema schema, SnapshotVerdict verdict)
       implements Command {}
 
   record FailJob(DriverId driver, String reason, String message, long timeMillis)

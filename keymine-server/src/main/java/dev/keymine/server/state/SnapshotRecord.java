@@ -2,10 +2,10 @@ package dev.keymine.server.state;
 
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.api.snapshot.Upload;
-import dev.keymine.lattice.ColumnShape;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.TableSchema;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,20 +15,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestDigest of the creating request's owner, id and arguments, to recognize a retry
  * @param restoredFile the coordinators' copy of a restored upload, until enough workers have one
- * @param migratedShapes read later for a snapshot of a release before 0.4.0. Its {@code view} stays
- *     without shapes, which shows that it lacks the paths of its fields too
+ * @param verdict null for a snapshot of a release before 0.5.0, until its first job
  */
 public record SnapshotRecord(
     SnapshotView view,
     String requestDigest,
     @Nullable FileReference restoredFile,
-    @Nullable List<ColumnShape> migratedShapes) {
+    @Nullable SnapshotVerdict verdict) {
   public SnapshotRecord(SnapshotView view, String requestDigest) {
-    this(view, requestDigest, null, null);
+    this(view, requestDigest, null, SnapshotVerdict.ACCEPTED);
   }
 
   public SnapshotRecord withRestoredFile(@Nullable FileReference file) {
-    return new SnapshotRecord(view, requestDigest, file, migratedShapes);
+    return new SnapshotRecord(view, requestDigest, file, verdict);
   }
 
   public SnapshotRecord withUploadWorkers(List<String> workerIds) {
@@ -46,15 +45,26 @@ public record SnapshotRecord(
             upload),
         requestDigest,
         restoredFile,
-        migratedShapes);
+        verdict);
   }
 
-  SnapshotRecord withMigratedShapes(List<ColumnShape> shapes) {
-    return new SnapshotRecord(view, requestDigest, restoredFile, shapes);
+  /** Keeps an earlier verdict, under which a job may be running. */
+  SnapshotRecord withVerdict(TableSchema schema, SnapshotVerdict newVerdict) {
+    if (verdict != null) {
+      return this;
+    }
+    SnapshotView migrated =
+        new SnapshotView(
+            view.snapshot().withSchema(schema),
+            view.owner(),
+            view.readers(),
+            view.createTimeMillis(),
+            view.upload());
+    return new SnapshotRecord(migrated, requestDigest, restoredFile, newVerdict);
   }
 
   SnapshotRecord withReaders(List<String> readers) {
     return new SnapshotRecord(
-        view.withAccess(view.owner(), readers), requestDigest, restoredFile, migratedShapes);
+        view.withAccess(view.owner(), readers), requestDigest, restoredFile, verdict);
   }
 }

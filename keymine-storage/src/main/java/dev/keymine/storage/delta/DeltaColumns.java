@@ -89,8 +89,7 @@ final class DeltaColumns {
                   : List.of(logicalPath, path),
               null,
               isChar(field),
-              getIntegerWidth(field.getDataType()),
-              /* honorsFeatures= */ true);
+              getIntegerWidth(field.getDataType()));
       DataType type =
           field.getMetadata().contains(LogActions.VOID_KEY)
               ? DataType.of(Kind.NULL)

@@ -46,39 +46,12 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
       return bindings;
     }
     List<ParquetFooter.Field> fields = footer.listFields(columns);
-    checkNoVariantFields(fields, columns);
     int[] fieldIndexes = ColumnNames.matchColumns(ParquetFooter.listNames(fields), columns);
     for (TableColumn column : columns) {
       ParquetFooter.Field field = fields.get(fieldIndexes[bindings.size()]);
-      checkCollation(field, column);
       bindings.add(column.isReadable() ? bindStored(field, column, isValueless) : UNSUPPORTED);
     }
     return bindings;
-  }
-
-  /** A snapshot of release 0.4.0 has the two fields of a variant of Spark 4.0 as columns. */
-  private static void checkNoVariantFields(
-      List<ParquetFooter.Field> fields, List<TableColumn> columns) {
-    for (ParquetFooter.Field field : fields) {
-      String name = field.leaf() == null ? String.join(".", field.path()) : null;
-      if (name != null
-          && columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(name))
-          && columns.stream().anyMatch(column -> column.name().equals(name + ".metadata"))) {
-        throw createOutdatedError(name, "is a variant");
-      }
-    }
-  }
-
-  private static void checkCollation(ParquetFooter.Field field, TableColumn column) {
-    String collation = field.leaf() == null ? null : field.leaf().collation();
-    if (collation != null && column.unsupportedReason() == null) {
-      throw createOutdatedError(column.name(), "has the collation " + collation);
-    }
-  }
-
-  private static IllegalArgumentException createOutdatedError(String name, String property) {
-    return new IllegalArgumentException(
-        "column '%s' %s, which the snapshot does not record".formatted(name, property));
   }
 
   private static ColumnBinding bindField(
@@ -97,9 +70,6 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
     }
     ParquetFooter.Field stored =
         byPosition ? footer.findFieldByPosition(column, field.id()) : footer.findField(field);
-    if (stored != null && !field.honorsFeatures()) {
-      checkCollation(stored, column);
-    }
     return stored == null
         ? new ColumnBinding(null, ColumnConstant.parseText(column.type(), field.defaultText()))
         : bindStored(stored, column, isValueless);

@@ -70,7 +70,7 @@ final class ColumnConverter {
         getSourceType(leaf, target));
   }
 
-  /** A snapshot of release 0.1.0 records a duration as an integer. */
+  /** A table format may declare a duration as an integer. */
   private static DataType getSourceType(ParquetFooter.Leaf leaf, DataType target) {
     return (target.kind() == Kind.DURATION
             || target.kind() == Kind.WIDE_TIMESTAMP
@@ -79,7 +79,7 @@ final class ColumnConverter {
         : ParquetTypes.getType(leaf.column());
   }
 
-  /** A snapshot of release 0.4.0 records a 128-bit integer as binary. */
+  /** A table format may declare a 128-bit integer as binary. */
   private static boolean isWideInteger(ParquetFooter.Leaf leaf, DataType target) {
     return target.kind() != Kind.BINARY
         && leaf.type().kind() == Kind.DECIMAL

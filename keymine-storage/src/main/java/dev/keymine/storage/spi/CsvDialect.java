@@ -95,6 +95,22 @@ public record CsvDialect(
         refusesAmbiguousRows);
   }
 
+  public CsvDialect refuseAmbiguousRows() {
+    return new CsvDialect(
+        delimiter,
+        header,
+        skipLineCount,
+        nullValue,
+        quote,
+        escape,
+        skipFooterLineCount,
+        encoding,
+        layoutRows,
+        refusesNullMarker,
+        carriageReturnIsText,
+        /* refusesAmbiguousRows= */ true);
+  }
+
   /** Returns this dialect with another syntax, empty fields as NULL, and no checks. */
   public CsvDialect createUnchecked(Quote newQuote, Escape newEscape) {
     return new CsvDialect(

@@ -60,8 +60,8 @@ public final class Digest {
     if (column
         instanceof TableColumn(var name, var type, var unsupportedReason, var origin, var field)) {
       addValues(name, type, unsupportedReason, origin, field == null);
-      // integerWidth and honorsFeatures do not affect the values.
-      if (field instanceof StoredField(var id, var paths, var defaultText, var padded, _, _)) {
+      // integerWidth does not affect the values.
+      if (field instanceof StoredField(var id, var paths, var defaultText, var padded, _)) {
         addValues(id, defaultText, paths.size());
         paths.forEach(path -> addValues(path.toArray()));
         // Omitted if false, so that the digests of stored columns stay the same.

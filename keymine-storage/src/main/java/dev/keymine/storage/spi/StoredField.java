@@ -13,24 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param padded whether trailing spaces are no part of a value, as in {@code CHAR(n)}
  * @param integerWidth the bits of the integer type that a Delta table declares, or 0 if it is
  *     unknown, as in the snapshots of release 0.3.0
- * @param honorsFeatures whether the column reflects the table's collations and protocol; false in
- *     the snapshots of release 0.4.0
  */
 public record StoredField(
     int id,
     List<List<String>> paths,
     @Nullable String defaultText,
     boolean padded,
-    int integerWidth,
-    boolean honorsFeatures) {
+    int integerWidth) {
   public StoredField(int id, List<List<String>> paths, @Nullable String defaultText) {
-    this(
-        id,
-        paths,
-        defaultText,
-        /* padded= */ false,
-        /* integerWidth= */ 0,
-        /* honorsFeatures= */ true);
+    this(id, paths, defaultText, /* padded= */ false, /* integerWidth= */ 0);
   }
 
   /** Returns an identifier that a rename of the column does not change. */

@@ -7,11 +7,7 @@ import dev.keymine.storage.Storage;
 import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.TestTables;
 import dev.keymine.storage.file.DirectoryDataRoot;
-import dev.keymine.storage.spi.DataType;
-import dev.keymine.storage.spi.StoredField;
-import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableOptions;
-import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TableSource;
 import java.io.IOException;
 import java.net.URI;
@@ -204,20 +200,6 @@ class DeltaTableTest {
     assertThatThrownBy(
             () -> source.planTable(new TableOptions(null, false, null, "v = 'X'", null, null)))
         .hasMessageContaining("--where cannot compare 'v'");
-  }
-
-  @Test
-  void refusesAStoredSchemaThatLacksTheCollationOfAFile() throws Exception {
-    Path file = directory.resolve("a");
-    TestTables.writeParquet(
-        file,
-        "SELECT 'x' v",
-        ", KV_METADATA {'org.apache.spark.sql.parquet.row.metadata': '{\"fields\":[{\"name\":\"v\",\"metadata\":{\"__COLLATIONS\":{\"v\":\"icu.de\"}}}]}'}");
-    StoredField field = new StoredField(-1, List.of(List.of("v")), null, false, 0, false);
-    TableSchema schema =
-        TableSchema.ofFields(List.of(TableColumn.ofField("v", DataType.TEXT, field)));
-    assertThatThrownBy(() -> TestTables.readRows(file, schema))
-        .hasMessageContainingAll("collation", "the snapshot does not record");
   }
 
   @Test

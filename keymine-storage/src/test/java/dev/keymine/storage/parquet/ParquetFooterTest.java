@@ -48,15 +48,6 @@ class ParquetFooterTest {
             "a nested", "s.b nested", "s.variant.value binary", "s.variant.metadata binary");
   }
 
-  @Test
-  void refusesAStoredSchemaThatHasTheFieldsOfAVariant() throws SQLException {
-    Path file = writeSparkFile(VARIANT + " a", "{'name':'a','type':'struct'}");
-    TableSchema stored = TestTables.inferSchema(file);
-    writeSparkFile(VARIANT + " a", "{'name':'a','type':'variant'}");
-    assertThatThrownBy(() -> TestTables.readRows(file, stored))
-        .hasMessageContainingAll("'a' is a variant", "the snapshot does not record");
-  }
-
   @ParameterizedTest
   @CsvSource({
     "spark.UTF8_LCASE,true",
@@ -85,14 +76,6 @@ class ParquetFooterTest {
         TestTables.inferSchema(writeCollatedFile("spark.UTF8_LCASE")).columns().getLast();
     assertThat(ParquetSchemas.mergeColumns(plain, collated, "b")).isEqualTo(collated);
     assertThat(ParquetSchemas.mergeColumns(collated, plain, "b")).isEqualTo(collated);
-  }
-
-  @Test
-  void refusesAStoredSchemaThatLacksACollation() throws SQLException {
-    TableSchema stored = TestTables.inferSchema(writeCollatedFile("spark.UTF8_BINARY"));
-    Path file = writeCollatedFile("spark.UTF8_LCASE");
-    assertThatThrownBy(() -> TestTables.readRows(file, stored))
-        .hasMessageContainingAll("spark.UTF8_LCASE", "the snapshot does not record");
   }
 
   @ParameterizedTest

@@ -11,7 +11,7 @@ import dev.keymine.api.cluster.User;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.report.file.ResultFile;
 import dev.keymine.server.service.ClusterService;
-import dev.keymine.server.state.migration.ColumnShapeMigration;
+import dev.keymine.server.state.migration.SnapshotMigration;
 import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableColumn;
@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs on the snapshots of release 0.3.0, which have no column shapes. */
-class ColumnShapeMigrationTest {
+class SnapshotMigrationTest {
   private static final String PROFILE = "{'snapshot': 'orders'}";
   private static final ReleaseFixture FIXTURE = new ReleaseFixture("format-3");
   private static final List<String> WORKER_IDS = List.of("worker-0", "worker-1");
@@ -113,8 +113,8 @@ class ColumnShapeMigrationTest {
                 .map(name -> new TableColumn(name, DataType.TEXT, null))
                 .toList());
     Snapshot stored = new Snapshot("id", "t", schema, Fixtures.createSnapshot("t", 2).shards());
-    ColumnShapeMigration.checkStructNames(stored, Stream.of("a.b", "a.c"));
-    assertThatThrownBy(() -> ColumnShapeMigration.checkStructNames(stored, Stream.of("a")))
+    SnapshotMigration.checkStructNames(stored, Stream.of("a.b", "a.c"));
+    assertThatThrownBy(() -> SnapshotMigration.checkStructNames(stored, Stream.of("a")))
         .hasMessageContainingAll("struct 'a'", "create the snapshot again");
   }
 
