@@ -1,7 +1,7 @@
 # What independent tests found in the corrections of 0.5.0
 
 The corrections of [types](column-types.md), [file sets](file-sets.md), [series](explicit-series.md), [watermarks](watermark.md) and [user ids](user-ids.md) were written side by side.
-All 100 prepared cases passed before any tester had reported. Testers who had written none of the code then found 21 faults and two weakened tests.
+All 100 prepared cases passed on a build in which testers who had written none of the code found 21 faults and two weakened tests.
 
 | Area | Cases | Finds | Their common cause |
 |---|---|---|---|
@@ -12,6 +12,9 @@ All 100 prepared cases passed before any tester had reported. Testers who had wr
 
 The fuzzed jobs and the random faults found nothing. Every find came from a probe that a reading of the code or the manual had suggested.
 The worst was a regression: `deleted = 0` selected no row of a CSV column of `true` and `false`, where 0.4.0 had refused it. Removing a guess had also removed a refusal.
+
+A second, much shorter round tried the fixes with about 130 commands and jobs, and found one upgrade step whose advice did not work. It hardly covered manifests, deletion vectors, five coordinators and `force-rejoin`.
+One more leak came from a review: a coordinator that is not ready checks tokens against its old state, so its metrics now omit every user's series (`StaleMetricsTest` failed before).
 
 ## The manual
 

@@ -1,5 +1,6 @@
 package dev.keymine.server.http;
 
+import dev.keymine.api.cluster.User;
 import dev.keymine.server.service.ClusterService;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -39,9 +40,11 @@ final class ApiMetrics {
   void sendMetrics(Exchange exchange) throws IOException {
     // A rolled-back state accepts revoked tokens.
     service.checkLocalState();
+    // So does one that has not caught up, but its alerts need the totals.
+    User caller = service.getNodeStatus().ready() ? exchange.getCaller() : null;
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
-    writer.write(text, ClusterGauges.collectGauges(service.getMetrics(), exchange.getCaller()));
+    writer.write(text, ClusterGauges.collectGauges(service.getMetrics(), caller));
     writer.write(text, registry.scrape());
     Exchange.sendBytes(
         exchange.response(), PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());

@@ -21,6 +21,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The Prometheus gauges that are derived from the cluster's state at each scrape. */
 final class ClusterGauges {
@@ -31,13 +32,16 @@ final class ClusterGauges {
 
   private ClusterGauges() {}
 
-  static MetricSnapshots collectGauges(ClusterMetrics metrics, User caller) {
+  /** Omits the series that have an owner if {@code caller} is null. */
+  static MetricSnapshots collectGauges(ClusterMetrics metrics, @Nullable User caller) {
     ClusterGauges collector = new ClusterGauges();
     collector.addCounts(metrics);
     collector.addJobTimes(metrics.jobTimings(), System.currentTimeMillis(), caller);
     collector.addNodeReports(metrics.reportsByWorkerId());
-    RuleGauges.collectGauges(metrics.checkedTables(), caller)
-        .forEach(collector.gauges::metricSnapshot);
+    if (caller != null) {
+      RuleGauges.collectGauges(metrics.checkedTables(), caller)
+          .forEach(collector.gauges::metricSnapshot);
+    }
     return collector.gauges.build();
   }
 
@@ -56,7 +60,7 @@ final class ClusterGauges {
     addGauge("shuffled_bytes", "Bytes shuffled by stored jobs", metrics.shuffledBytes());
   }
 
-  private void addJobTimes(List<JobTiming> jobs, long nowMillis, User caller) {
+  private void addJobTimes(List<JobTiming> jobs, long nowMillis, @Nullable User caller) {
     // A job that a stored result answered has never started.
     List<JobTiming> recentJobs =
         jobs.stream()
@@ -86,7 +90,9 @@ final class ClusterGauges {
                     JobTiming::owner,
                     job -> job,
                     BinaryOperator.maxBy(Comparator.comparingLong(JobTiming::finishTimeMillis))));
-    lastSuccesses.keySet().removeIf(owner -> !Permissions.allowsMetrics(caller, owner));
+    lastSuccesses
+        .keySet()
+        .removeIf(owner -> caller == null || !Permissions.allowsMetrics(caller, owner));
     addGauge(
         "last_success_timestamp_seconds",
         "When the user's last complete job finished",
