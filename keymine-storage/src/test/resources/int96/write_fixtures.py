@@ -6,7 +6,12 @@ import pathlib
 import pyarrow
 import pyarrow.parquet
 
-times = pyarrow.array([datetime.datetime(2027, 1, 1, hour) for hour in (9, 12, 15)])
+times = pyarrow.array(
+    [
+        datetime.datetime.fromisoformat(f"2027-01-01T{hour:02}:00")
+        for hour in (9, 12, 15)
+    ]
+)
 pyarrow.parquet.write_table(
     pyarrow.table(
         {"local": times, "zoned": times.cast(pyarrow.timestamp("us", "UTC"))}
