@@ -90,3 +90,8 @@ The time from the election to serving, from the logs of 3 coordinators and 3 wor
 | After a restart of all nodes | 22, 6 and 6 ms | 399, 312 and 518 ms |
 
 The election itself takes 1 to 2 s. The cost with hundreds of workers was not measured.
+
+## Two restores of one backup
+
+If all workers were replaced between two restores of one backup, the directories of the first restore are accepted. A cluster that was restored once, and whose new workers come from another cluster,
+has the same directories, and equally hears only of an epoch that its backup does not list.

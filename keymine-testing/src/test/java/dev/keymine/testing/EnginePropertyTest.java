@@ -268,41 +268,44 @@ class EnginePropertyTest {
   void returnsWholeLevelsAndOnlyTrueItemsWhenItStopsEarly() {
     Set<String> reasons = ConcurrentHashMap.newKeySet();
     SeedRunner.checkSeeds(
-        200,
-        root,
-        (random, directory) -> {
-          RandomTable table =
-              RandomTable.create(random, random.nextInt(8, 20), random.nextInt(20, 120));
-          EngineScenario scenario = drawScenario(random, 1);
-          Job job =
-              new Job(
-                  table.listColumns(), ALL_LEVELS, random.nextInt(6) == 0, random.nextInt(3) == 0);
-          boolean limitsMemory = random.nextBoolean();
-          long driverMemoryBytes =
-              limitsMemory ? 1L << random.nextInt(8, 20) : EngineScenario.MEMORY_BYTES;
-          try (LocalEngine engine = scenario.startEngine(directory, driverMemoryBytes)) {
-            Snapshot snapshot = scenario.createSnapshot(engine, table, directory, random);
-            JobOptions options =
-                job.toOptions(scenario, limitsMemory ? 0 : 1L << random.nextInt(10));
-            JobOutcome outcome = engine.runJob(snapshot, options, _ -> {}, scenario.search());
-            int level = outcome.result().checkedLevel();
-            String description =
-                "%s at level %d%n%s%n%s%n%s"
-                    .formatted(outcome.formatPartialReason(), level, job, scenario, table);
-            List<String> actual = EngineScenario.listItems(outcome.result());
-            List<String> expected = job.listExpectedItems(table);
-            assertThat(subtractItems(actual, expected))
-                .as("wrong items: %s", description)
-                .isEmpty();
-            assertThat(subtractItems(expected, actual))
-                .as("missing items: %s", description)
-                .allMatch(line -> Item.parse(line).lhs().size() > level);
-            assertStateMatchesResult(outcome, table.columnCount(), description);
-            reasons.add(String.valueOf(outcome.formatPartialReason()));
-          }
-        });
+        200, root, (random, directory) -> reasons.add(checkEarlyStop(random, directory)));
     if (SeedRunner.usesDefaultSeeds()) {
       assertThat(reasons).contains("timeout", "result_too_large");
+    }
+  }
+
+  /** In about one run of 130 of this case, the timeout interrupts the plan of a heavy value. */
+  @Test
+  void finishesNoPivotWhosePlanWasInterrupted() {
+    SeedRunner.checkIndexedSeeds(
+        600, root, (_, directory) -> checkEarlyStop(new SplittableRandom(110), directory));
+  }
+
+  /** Returns the reason for which the result is partial. */
+  private String checkEarlyStop(SplittableRandom random, Path directory) throws Exception {
+    RandomTable table = RandomTable.create(random, random.nextInt(8, 20), random.nextInt(20, 120));
+    EngineScenario scenario = drawScenario(random, 1);
+    Job job =
+        new Job(table.listColumns(), ALL_LEVELS, random.nextInt(6) == 0, random.nextInt(3) == 0);
+    boolean limitsMemory = random.nextBoolean();
+    long driverMemoryBytes =
+        limitsMemory ? 1L << random.nextInt(8, 20) : EngineScenario.MEMORY_BYTES;
+    try (LocalEngine engine = scenario.startEngine(directory, driverMemoryBytes)) {
+      Snapshot snapshot = scenario.createSnapshot(engine, table, directory, random);
+      JobOptions options = job.toOptions(scenario, limitsMemory ? 0 : 1L << random.nextInt(10));
+      JobOutcome outcome = engine.runJob(snapshot, options, _ -> {}, scenario.search());
+      int level = outcome.result().checkedLevel();
+      String description =
+          "%s at level %d%n%s%n%s%n%s"
+              .formatted(outcome.formatPartialReason(), level, job, scenario, table);
+      List<String> actual = EngineScenario.listItems(outcome.result());
+      List<String> expected = job.listExpectedItems(table);
+      assertThat(subtractItems(actual, expected)).as("wrong items: %s", description).isEmpty();
+      assertThat(subtractItems(expected, actual))
+          .as("missing items: %s", description)
+          .allMatch(line -> Item.parse(line).lhs().size() > level);
+      assertStateMatchesResult(outcome, table.columnCount(), description);
+      return String.valueOf(outcome.formatPartialReason());
     }
   }
 

@@ -37,8 +37,10 @@ final class RegionSplit {
   int countTasks() {
     if (plannedSetCount < 0
         || (!branches.isEmpty() && state.getAddedSetCount() > REPLAN_GROWTH * plannedSetCount)) {
-      plannedSetCount = state.getAddedSetCount();
+      long setCount = state.getAddedSetCount();
       branches = state.planBranches(rest, order);
+      // Only now: after an interrupted plan, another slot must not take the region for finished.
+      plannedSetCount = setCount;
     }
     return branches.size();
   }
