@@ -14,6 +14,8 @@ import java.util.List;
  *     empty if they have none
  * @param checkedLevel the deepest fully checked level, or -1
  * @param remainingSeconds an estimate, or -1 if there is none
+ * @param savedProgress grows with the finished work that a later driver would not repeat, and has
+ *     no unit
  * @param steps the steps that the current driver has started, in order
  */
 public record JobProgress(
@@ -27,6 +29,7 @@ public record JobProgress(
     long keyCount,
     long dependencyCount,
     double remainingSeconds,
+    long savedProgress,
     List<Step> steps,
     JobStatistics statistics) {
   /** The status of a held job lists at most this many causes. */

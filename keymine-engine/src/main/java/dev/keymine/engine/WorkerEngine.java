@@ -1,6 +1,7 @@
 package dev.keymine.engine;
 
 import dev.keymine.common.ComputePool;
+import dev.keymine.engine.checkpoint.LogStore;
 import dev.keymine.engine.cluster.PeriodicTask;
 import dev.keymine.engine.cover.CompactSets;
 import dev.keymine.engine.encoding.protocol.DropSnapshot;
@@ -21,7 +22,6 @@ import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.engine.runtime.ReadUsage;
 import dev.keymine.engine.runtime.RenewLease;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.engine.search.CheckpointStore;
 import dev.keymine.engine.search.fingerprint.worker.FingerprintOperators;
 import dev.keymine.engine.search.level.worker.CandidateOperators;
 import dev.keymine.engine.search.level.worker.MinorityRowOperators;
@@ -54,7 +54,7 @@ public final class WorkerEngine implements AutoCloseable {
 
   private final WorkerContext context;
   private final EncodingOperators encodings;
-  private final CheckpointStore checkpoints;
+  private final LogStore checkpoints;
   private final BaselineStore baselines;
   private final PeriodicTask expiry;
 
@@ -77,7 +77,7 @@ public final class WorkerEngine implements AutoCloseable {
             diskProbe,
             new KernelSelector());
     encodings = new EncodingOperators(context);
-    checkpoints = new CheckpointStore(context);
+    checkpoints = new LogStore(context);
     baselines = new BaselineStore(config);
     expiry = new PeriodicTask(EXPIRY_INTERVAL, () -> context.jobs().expireJobs(JOB_LEASE));
   }
@@ -112,7 +112,7 @@ public final class WorkerEngine implements AutoCloseable {
     return context;
   }
 
-  public CheckpointStore getCheckpoints() {
+  public LogStore getCheckpoints() {
     return checkpoints;
   }
 
@@ -161,7 +161,7 @@ public final class WorkerEngine implements AutoCloseable {
   private void finishJob(FinishJob request) {
     context.jobs().finishJob(request.tag());
     if (request.removeCheckpoint()) {
-      checkpoints.remove(request.tag().jobId());
+      checkpoints.removeLog(request.tag().jobId());
     }
   }
 }

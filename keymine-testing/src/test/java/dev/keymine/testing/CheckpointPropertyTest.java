@@ -5,6 +5,7 @@ import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
+import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
@@ -22,9 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -91,19 +90,15 @@ class CheckpointPropertyTest {
       Snapshot second = cluster.createSnapshot("second", table.listShards());
 
       int jobIndex = 0;
-      for (Checkpoint checkpoint : recordCheckpoints(job, second, first)) {
+      for (SavedCheckpoint saved : recordCheckpoints(job, second, first)) {
+        Checkpoint checkpoint = saved.decodeCheckpoint();
         assertVerifiedItemsHold(checkpoint, table.getTable());
         assertDecidedItemsAreCovered(checkpoint, table.getTable(), job.options);
-        decidedCount.addAndGet(checkpoint.decidedItems().isEmpty() ? 0 : 1);
+        decidedCount.addAndGet(checkpoint.facts().decidedItems().isEmpty() ? 0 : 1);
         for (List<String> previousIds : List.of(List.of(first.id()), List.<String>of())) {
           String jobId = "resumed-" + jobIndex++;
-          var _ =
-              cluster
-                  .getContext(DRIVER_ID)
-                  .transport()
-                  .call(
-                      FaultyCluster.getWorkerId(1),
-                      new Checkpoint.Save(FaultyCluster.createTag(jobId, 1), checkpoint));
+          saved.storeOnWorker(
+              cluster, FaultyCluster.getWorkerId(1), FaultyCluster.createTag(jobId, 1));
           JobOutcome outcome = job.run(FaultyCluster.createTag(jobId, 2), second, previousIds);
           assertThat(outcome.statistics().counters()).containsEntry("checkpoints_restored", 1L);
           restoredCount.incrementAndGet();
@@ -133,15 +128,9 @@ class CheckpointPropertyTest {
             .build());
   }
 
-  private static List<Checkpoint> recordCheckpoints(Job job, Snapshot snapshot, Snapshot previous) {
-    FaultyNetwork network = job.cluster.network;
-    Queue<Checkpoint> checkpoints = new ConcurrentLinkedQueue<>();
-    network.setInterceptor(message -> {
-      if (message.request() instanceof Checkpoint.Save save) {
-        checkpoints.add(save.checkpoint());
-      }
-      return network.deliverMessage(message);
-    });
+  private static List<SavedCheckpoint> recordCheckpoints(
+      Job job, Snapshot snapshot, Snapshot previous) {
+    CheckpointRecorder recorder = CheckpointRecorder.startRecording(job.cluster, "second");
     JobOutcome outcome =
         job.run(FaultyCluster.createTag("second", 1), snapshot, List.of(previous.id()));
     String noReuseReason = outcome.statistics().noReuseReason();
@@ -150,8 +139,7 @@ class CheckpointPropertyTest {
     } else {
       assertThat(noReuseReason).contains("a column was encoded afresh");
     }
-    network.setInterceptor(network::deliverMessage);
-    return List.copyOf(checkpoints);
+    return recorder.listCheckpoints();
   }
 
   /** A snapshot takes over the earlier codes only through a file that stays on its worker. */
@@ -168,7 +156,7 @@ class CheckpointPropertyTest {
   }
 
   private static void assertVerifiedItemsHold(Checkpoint checkpoint, RandomTable table) {
-    for (Item item : checkpoint.verifiedItems()) {
+    for (Item item : checkpoint.facts().verifiedItems()) {
       assertThat(countGroups(checkpoint, table, item.lhs()))
           .as("groups of the verified %s", item)
           .isEqualTo(
@@ -181,14 +169,15 @@ class CheckpointPropertyTest {
   /** Asserts that the agree sets refute all that the violations of each decided item refute. */
   private static void assertDecidedItemsAreCovered(
       Checkpoint checkpoint, RandomTable table, JobOptions options) {
-    List<int[]> classes = checkpoint.space().classes();
+    List<int[]> classes = checkpoint.facts().space().classes();
+    long[][] agreeSets = checkpoint.concatenateSets().unpackSets(new SequentialCompute());
     List<ColumnSet> cover =
-        IntStream.range(0, checkpoint.agreeSets()[0].length)
-            .mapToObj(i -> ColumnSet.read(checkpoint.agreeSets(), i))
+        IntStream.range(0, agreeSets[0].length)
+            .mapToObj(i -> ColumnSet.read(agreeSets, i))
             .toList();
     ColumnSet empty = ColumnSet.empty(classes.size());
     // With a level limit, the claim covers only the short subsets of a violation's agree set.
-    for (Item item : options.maxLhs() < 0 ? checkpoint.decidedItems() : List.<Item>of()) {
+    for (Item item : options.maxLhs() < 0 ? checkpoint.facts().decidedItems() : List.<Item>of()) {
       for (List<List<String>> group :
           RandomTable.groupRows(table.rows(), listColumnIndexes(checkpoint, item.lhs()), false)) {
         List<String> first = group.getFirst();
@@ -216,7 +205,7 @@ class CheckpointPropertyTest {
 
   private static List<Integer> listColumnIndexes(Checkpoint checkpoint, ColumnSet columns) {
     return Arrays.stream(columns.without(ItemBlock.KEY_BIT).toArray())
-        .mapToObj(bit -> checkpoint.space().classes().get(bit)[0])
+        .mapToObj(bit -> checkpoint.facts().space().classes().get(bit)[0])
         .toList();
   }
 

@@ -3,6 +3,7 @@ package dev.keymine.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
+import dev.keymine.engine.checkpoint.LogProtocol;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddValues;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.CloseDictionaries;
@@ -15,7 +16,6 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.search.Checkpoint;
 import dev.keymine.engine.search.fingerprint.protocol.CheckFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.FetchFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.ReleaseFingerprints;
@@ -59,7 +59,7 @@ enum FaultPoint implements FaultSite {
   WIDE_BLOCK(PushBlock.class, "search/wide"),
   VALIDATION_TREE(StoreTask.class, "search/wide"),
   CLOSE_EXCHANGE(CloseExchange.class, "search"),
-  CHECKPOINT(Checkpoint.Save.class, "search"),
+  CHECKPOINT(LogProtocol.Append.class, "search"),
   RANK(SortFingerprints.class, "rank"),
   EXPLAIN_SEND(SendRows.class, "explain"),
   EXPLAIN_FIND_ROWS(FindRows.class, "explain"),

@@ -9,11 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.checkpoint.LogProtocol;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.RenewLease;
-import dev.keymine.engine.search.Checkpoint;
+import dev.keymine.engine.search.CheckpointEntry;
 import dev.keymine.engine.search.fingerprint.protocol.CheckFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.FetchFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
@@ -37,7 +38,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -258,8 +258,9 @@ class FaultScenarioTest {
     Queue<Message> oldMessages = new ConcurrentLinkedQueue<>();
     // Pivots run concurrently, so few saves may follow the first finished one.
     int minSaveCount = minPivotCount == 0 ? 8 : 2;
-    Queue<Checkpoint.Stored> loadReplies = new ConcurrentLinkedQueue<>();
-    Queue<Checkpoint> newCheckpoints = new ConcurrentLinkedQueue<>();
+    Queue<Long> storedProgress = new ConcurrentLinkedQueue<>();
+    Queue<Long> newProgress = new ConcurrentLinkedQueue<>();
+    AtomicBoolean hasPivots = new AtomicBoolean();
     AtomicInteger saveCount = new AtomicInteger();
     CompletableFuture<Void> fenced = new CompletableFuture<>();
     Queue<CompletableFuture<?>> replays = new ConcurrentLinkedQueue<>();
@@ -277,16 +278,16 @@ class FaultScenarioTest {
         }
       }
       Object reply = cluster.network.deliverMessage(message);
-      if (reply instanceof Checkpoint.Stored stored) {
-        loadReplies.add(stored);
-      } else if (message.request() instanceof Checkpoint.Save save && !save.tag().equals(TAG)) {
-        newCheckpoints.add(save.checkpoint());
+      if (reply instanceof LogProtocol.ReadCommit.Reply stored && stored.commit() != null) {
+        storedProgress.add(stored.commit().progress());
+      } else if (message.request() instanceof LogProtocol.Append append) {
+        if (!append.tag().equals(TAG)) {
+          newProgress.add(append.commit().progress());
+        } else if (!append.entries().isEmpty()) {
+          hasPivots.compareAndSet(false, countFinishedPivots(append) >= minPivotCount);
+          saveCount.addAndGet(hasPivots.get() ? 1 : 0);
+        }
       }
-      saveCount.addAndGet(
-          message.request() instanceof Checkpoint.Save save
-                  && countFinishedPivots(save.checkpoint()) >= minPivotCount
-              ? 1
-              : 0);
       return reply;
     });
     CompletableFuture<JobOutcome> oldDriver = startJob(DRIVER_ID, TAG);
@@ -300,11 +301,8 @@ class FaultScenarioTest {
     assertThat(outcome.statistics().counters())
         .containsEntry("checkpoints_restored", 1L)
         .doesNotContainKey("retries");
-    Checkpoint.Stored loaded =
-        loadReplies.stream().filter(reply -> reply.checkpoint() != null).findFirst().orElseThrow();
-    assertThat(loadReplies).allMatch(reply -> reply.progress() <= loaded.progress());
-    long loadedProgress = measureProgress(Objects.requireNonNull(loaded.checkpoint()));
-    assertThat(newCheckpoints).allMatch(saved -> measureProgress(saved) >= loadedProgress);
+    assertThat(Collections.min(newProgress))
+        .isGreaterThanOrEqualTo(Collections.max(storedProgress));
     assertThat(replays.isEmpty()).isEqualTo(!replayOldRequests);
     replays.forEach(replay -> assertFailsWith(replay, ErrorCode.STALE_EPOCH));
     assertFailsWith(oldDriver, ErrorCode.STALE_EPOCH);
@@ -471,14 +469,14 @@ class FaultScenarioTest {
     }
   }
 
-  /** Orders checkpoints by their finished level, and then by the finished pivots above it. */
-  private static long measureProgress(Checkpoint checkpoint) {
-    long level = checkpoint.finished() == null ? 0 : checkpoint.finished().level();
-    return (level << Integer.SIZE) + countFinishedPivots(checkpoint);
-  }
-
-  private static int countFinishedPivots(Checkpoint checkpoint) {
-    return checkpoint.finished() == null ? 0 : checkpoint.finished().pivots().size();
+  private static int countFinishedPivots(LogProtocol.Append request) {
+    return request.entries().stream()
+        .mapToInt(entry ->
+            CheckpointEntry.decodeEntry(entry.content())
+                    instanceof CheckpointEntry.Finished finished
+                ? finished.regions().pivots().size()
+                : 0)
+        .sum();
   }
 
   private static @Nullable JobTag findShuffleTag(Request<?> request) {

@@ -342,7 +342,7 @@ final class FaultyCluster implements AutoCloseable {
                     .engine
                     .getCheckpoints()
                     .listJobIds()
-                    .forEach(worker.engine.getCheckpoints()::remove);
+                    .forEach(worker.engine.getCheckpoints()::removeLog);
                 reclaimMemory(workerId);
               }
               // A replica's background copy can end after the first drop.
@@ -356,7 +356,7 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   void removeCheckpoints(String jobId) {
-    workers.values().forEach(worker -> worker.engine.getCheckpoints().remove(jobId));
+    workers.values().forEach(worker -> worker.engine.getCheckpoints().removeLog(jobId));
   }
 
   /** Makes a worker release all memory that it would give up to another job. */

@@ -8,23 +8,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.api.JobOptions;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.checkpoint.LogProtocol;
 import dev.keymine.engine.cover.CompactSets;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.runtime.FinishJob;
-import dev.keymine.engine.search.Checkpoint;
-import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.engine.search.CheckpointEntry;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -32,8 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cover that is packed, compacted by workers, and checkpointed run by run. */
 @Timeout(120)
@@ -72,19 +66,17 @@ class LargeCoverTest {
     cluster.network.setInterceptor(message -> {
       if (message.request() instanceof CompactSets) {
         compactorIds.add(message.targetId());
-      } else if (message.request() instanceof Checkpoint.Save save
-          && save.checkpoint().runIds().isEmpty()) {
-        // These are not ordered, and a late one would delete runs.
-        return Acknowledgement.INSTANCE;
+      } else if (message.request() instanceof LogProtocol.Append append) {
+        append.entries().stream()
+            .filter(entry ->
+                CheckpointEntry.decodeEntry(entry.content()) instanceof CheckpointEntry.Sets sets
+                    && sets.compacted())
+            .forEach(entry -> savedRuns.add(message.targetId() + " " + entry.entryId()));
       }
-      Object reply = cluster.network.deliverMessage(message);
-      if (message.request() instanceof Checkpoint.SaveRun save) {
-        savedRuns.add(message.targetId() + " " + save.runId());
-      }
-      return reply;
+      return cluster.network.deliverMessage(message);
     });
 
-    var _ = runCheckedJob(1);
+    var _ = runCheckedJob();
 
     assertThat(compactorIds).containsOnly(getWorkerId(1), getWorkerId(2));
     assertThat(List.copyOf(savedRuns)).isNotEmpty().doesNotHaveDuplicates();
@@ -100,70 +92,13 @@ class LargeCoverTest {
       return cluster.network.deliverMessage(message);
     });
 
-    assertThat(runCheckedJob(1)).containsKey("compaction_faults");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void resumesOnlyFromAHolderOfAllRuns(int damagedHolderCount) throws IOException {
-    stopJobAtCheckpoint();
-    for (int index = 1; index <= 2; index++) {
-      String workerId = getWorkerId(index);
-      cluster.killWorker(workerId);
-      if (index <= damagedHolderCount) {
-        Path file =
-            cluster.listCacheFiles(workerId).stream()
-                .filter(path -> path.toString().contains("job.run"))
-                .findFirst()
-                .orElseThrow();
-        byte[] content = Files.readAllBytes(file);
-        content[content.length - 12] ^= 1;
-        Files.write(file, content);
-      }
-      cluster.startWorker(workerId);
-    }
-    cluster.network.setInterceptor(message ->
-        message.request() instanceof Checkpoint.Save
-                || (message.request() instanceof FinishJob finish && finish.tag().epoch() == 1)
-            ? Acknowledgement.INSTANCE
-            : cluster.network.deliverMessage(message));
-
-    assertThat(runCheckedJob(2).containsKey("checkpoints_restored"))
-        .isEqualTo(damagedHolderCount < 2);
-  }
-
-  /** Leaves on both holders a checkpoint that has runs and a finished pivot. */
-  private void stopJobAtCheckpoint() throws IOException {
-    Set<String> holderIds = ConcurrentHashMap.newKeySet();
-    cluster.network.setInterceptor(message -> {
-      if (message.request() instanceof FinishJob
-          || (message.request() instanceof Checkpoint.SaveRun
-              && holderIds.contains(message.targetId()))
-          || (message.request() instanceof Checkpoint.Save save
-              && (holderIds.contains(message.targetId()) || !hasPivotAndRuns(save.checkpoint())))) {
-        return Acknowledgement.INSTANCE;
-      }
-      Object reply = cluster.network.deliverMessage(message);
-      if (message.request() instanceof Checkpoint.Save) {
-        holderIds.add(message.targetId());
-      }
-      return reply;
-    });
-    var _ = runCheckedJob(1);
-    FaultyCluster.waitUntil("both holders have a checkpoint", () -> holderIds.size() == 2);
-  }
-
-  private static boolean hasPivotAndRuns(Checkpoint checkpoint) {
-    return checkpoint.finished() != null
-        && !checkpoint.finished().pivots().isEmpty()
-        && !checkpoint.runIds().isEmpty();
+    assertThat(runCheckedJob()).containsKey("compaction_faults");
   }
 
   /** Returns the counters of a job whose result equals the reference. */
-  private Map<String, Long> runCheckedJob(long epoch) throws IOException {
-    JobOutcome outcome = cluster.runJob(DRIVER_ID, createTag("job", epoch), snapshot, 0, CONFIG);
-    NextNightPropertyTest.assertMatchesReference(
-        outcome, table, JobOptions.DEFAULT, "epoch " + epoch);
+  private Map<String, Long> runCheckedJob() throws IOException {
+    JobOutcome outcome = cluster.runJob(DRIVER_ID, createTag("job", 1), snapshot, 0, CONFIG);
+    NextNightPropertyTest.assertMatchesReference(outcome, table, JobOptions.DEFAULT, "job");
     return outcome.statistics().counters();
   }
 

@@ -9,10 +9,6 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.PartialReason;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.search.Checkpoint;
-import dev.keymine.lattice.PackedSets;
-import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyCluster.Resources;
 import dev.keymine.testing.reference.Item;
@@ -20,12 +16,9 @@ import dev.keymine.testing.reference.ReferenceProfiler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,7 +31,6 @@ class OversizedResumptionPropertyTest {
   private static final int RESUMPTION_COUNT = 3;
 
   @TempDir Path root;
-  private final Map<Long, PackedSets> runsById = new ConcurrentHashMap<>();
   private final AtomicInteger oversizedCount = new AtomicInteger();
 
   @ParameterizedTest
@@ -77,11 +69,14 @@ class OversizedResumptionPropertyTest {
     try (FaultyCluster cluster = new FaultyCluster(directory, 2, resources)) {
       cluster.writeShards(table, 1);
       Snapshot snapshot = cluster.createSnapshot("snapshot");
-      List<Checkpoint> checkpoints = recordCheckpoints(cluster.network, "first");
+      CheckpointRecorder recorder = CheckpointRecorder.startRecording(cluster, "first");
       var _ = cluster.runJob(DRIVER_ID, createTag("first", 1), snapshot, options, config);
+      List<SavedCheckpoint> checkpoints = new ArrayList<>(recorder.listCheckpoints());
+      checkpoints.removeIf(saved -> !saved.decodeCheckpoint().facts().hasReducedColumns());
       for (int i = 0; i < RESUMPTION_COUNT && !checkpoints.isEmpty(); i++) {
-        Checkpoint checkpoint = checkpoints.remove(random.nextInt(checkpoints.size()));
-        saveCheckpoint(cluster, createTag("resumed-" + i, 1), checkpoint);
+        SavedCheckpoint checkpoint = checkpoints.remove(random.nextInt(checkpoints.size()));
+        checkpoint.storeOnWorker(
+            cluster, FaultyCluster.getWorkerId(1), createTag("resumed-" + i, 1));
 
         JobOutcome outcome =
             cluster.runJob(DRIVER_ID, createTag("resumed-" + i, 2), snapshot, options, config);
@@ -97,38 +92,10 @@ class OversizedResumptionPropertyTest {
             && outcome.statistics().counters().containsKey("checkpoints_restored")) {
           oversizedCount.incrementAndGet();
           assertThat(level)
-              .isGreaterThanOrEqualTo(Objects.requireNonNull(checkpoint.finished()).level());
+              .isGreaterThanOrEqualTo(checkpoint.decodeCheckpoint().finished().level());
         }
       }
     }
-  }
-
-  private void saveCheckpoint(FaultyCluster cluster, JobTag tag, Checkpoint checkpoint) {
-    Transport transport = cluster.getContext(DRIVER_ID).transport();
-    String workerId = FaultyCluster.getWorkerId(1);
-    for (int i = 0; i < checkpoint.runIds().size(); i++) {
-      var _ =
-          transport.call(
-              workerId,
-              new Checkpoint.SaveRun(
-                  tag, checkpoint.runIds().get(i), runsById.get(checkpoint.runIds().get(i))));
-    }
-    var _ = transport.call(workerId, new Checkpoint.Save(tag, checkpoint));
-  }
-
-  private List<Checkpoint> recordCheckpoints(FaultyNetwork network, String jobId) {
-    List<Checkpoint> checkpoints = new CopyOnWriteArrayList<>();
-    network.setInterceptor(message -> {
-      if (message.request() instanceof Checkpoint.SaveRun run) {
-        runsById.put(run.runId(), run.sets());
-      } else if (message.request() instanceof Checkpoint.Save save
-          && save.tag().jobId().equals(jobId)
-          && save.checkpoint().finished() != null) {
-        checkpoints.add(save.checkpoint());
-      }
-      return network.deliverMessage(message);
-    });
-    return checkpoints;
   }
 
   /** Creates random columns, with dependencies of levels 1 and 2 that a few rows may violate. */

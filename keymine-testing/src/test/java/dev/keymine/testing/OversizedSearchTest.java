@@ -7,17 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.result.ResultRequests;
-import dev.keymine.engine.search.Checkpoint;
+import dev.keymine.engine.search.CheckpointEntry;
+import dev.keymine.engine.search.SearchFacts;
 import dev.keymine.engine.search.state.FinishedRegions;
 import dev.keymine.engine.search.state.SearchSpace;
 import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.PackedSets;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyCluster.Resources;
-import dev.keymine.testing.FaultyNetwork.Message;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.workload.Shape;
 import dev.keymine.testsupport.ExpectedFailure;
@@ -28,12 +30,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -187,19 +187,13 @@ class OversizedSearchTest {
                 .limit(40)
                 .toList());
     startCluster(table, SMALL_DRIVER);
-    AtomicReference<SearchSpace> space = new AtomicReference<>();
-    cluster.network.setInterceptor(message -> {
-      if (message.request() instanceof Checkpoint.Save save
-          && save.checkpoint().finished() != null) {
-        space.set(save.checkpoint().space());
-      }
-      return cluster.network.deliverMessage(message);
-    });
+    CheckpointRecorder recorder = CheckpointRecorder.startRecording(cluster, "first");
     JobOutcome expected =
         cluster.runJob(DRIVER_ID, createTag("first", 1), snapshot, 0, maxLhs, CONFIG);
     assertThat(expected.formatPartialReason()).isEqualTo(expectedReason);
-    FaultyCluster.waitUntil("a checkpoint is saved", () -> space.get() != null);
-    saveCheckpoint(table, Objects.requireNonNull(space.get()), setCount, Math.max(1, maxLhs - 1));
+    SearchFacts facts = recorder.listCheckpoints().getLast().decodeCheckpoint().facts();
+    assertThat(facts.hasReducedColumns()).isTrue();
+    saveCheckpoint(table, facts.space(), setCount, Math.max(1, maxLhs - 1));
 
     JobOutcome resumed =
         cluster.runJob(DRIVER_ID, createTag("resumed", 2), snapshot, 0, maxLhs, CONFIG);
@@ -232,22 +226,13 @@ class OversizedSearchTest {
             .mapToLong(Long::longValue)
             .toArray();
     assertThat(maximalSets).hasSize(setCount);
-    Checkpoint checkpoint =
-        new Checkpoint(
-            space,
-            new long[][] {maximalSets},
-            List.of(),
-            List.of(),
-            List.of(),
-            FinishedRegions.LEVEL_ONE.addLevel(level),
-            List.of(),
-            List.of());
-    var _ =
-        cluster.network.deliverMessage(
-            new Message(
-                DRIVER_ID,
-                FaultyCluster.getWorkerId(1),
-                new Checkpoint.Save(createTag("resumed", 1), checkpoint)));
+    PackedSets sets = PackedSets.packSets(new long[][] {maximalSets}, new SequentialCompute());
+    SavedCheckpoint.ofEntries(
+            new CheckpointEntry.Sets(sets, /* compacted= */ true),
+            new CheckpointEntry.Facts(
+                new SearchFacts(space, true, List.of(), List.of(), List.of())),
+            new CheckpointEntry.Finished(FinishedRegions.LEVEL_ONE.addLevel(level)))
+        .storeOnWorker(cluster, FaultyCluster.getWorkerId(1), createTag("resumed", 1));
   }
 
   private static SearchSpace createUnmergedSpace(int columnCount) {

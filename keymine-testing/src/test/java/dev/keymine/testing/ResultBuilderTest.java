@@ -15,6 +15,7 @@ import dev.keymine.engine.driver.JobDriver;
 import dev.keymine.engine.driver.JobKind;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.result.EnumerationOutput;
 import dev.keymine.engine.result.ResultBuilder;
 import dev.keymine.engine.result.ResultRequests;
 import dev.keymine.engine.result.ResultRequests.EnumerateRegion;
@@ -185,7 +186,11 @@ class ResultBuilderTest {
           public EncodedItems computeResult(
               ClusterSession session, JobSpecification specification) {
             return ResultBuilder.buildItems(
-                session, cover, createClasses(cover), Integer.MAX_VALUE, regionItemCount);
+                session,
+                cover,
+                createClasses(cover),
+                new EnumerationOutput(session, Integer.MAX_VALUE),
+                regionItemCount);
           }
         });
   }

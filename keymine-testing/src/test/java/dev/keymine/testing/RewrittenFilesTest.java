@@ -7,6 +7,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobStatistics;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.checkpoint.LogProtocol;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
@@ -16,7 +17,6 @@ import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.incremental.protocol.WitnessRequests;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.search.Checkpoint;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.shuffle.protocol.PushBlock;
@@ -66,7 +66,7 @@ class RewrittenFilesTest {
           SortFingerprints.class,
           RowRequests.SendScopedRows.class,
           ValidateRows.class,
-          Checkpoint.Save.class,
+          LogProtocol.Append.class,
           WitnessRequests.InheritWitnesses.class,
           WitnessRequests.ReadWitnessedSets.class);
 

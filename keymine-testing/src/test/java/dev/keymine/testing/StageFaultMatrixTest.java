@@ -52,7 +52,7 @@ class StageFaultMatrixTest {
    */
   private static final Pattern EXEMPT_REQUEST =
       Pattern.compile(
-          "CountRemovals|FindGroupRows|FindWitnesses|Checkpoint\\$Load|ListCopiedEncodings"
+          "CountRemovals|FindGroupRows|FindWitnesses|ListCopiedEncodings"
               + "|ReadReduceTime|StopRounds|RetainRows");
 
   private static final List<Site> SITES = new ArrayList<>();

@@ -22,7 +22,7 @@ class JobTextTest {
         new JobStatistics(9, 0, 0, 0, Map.of(), List.of(), Map.of(), null, null);
     JobProgress progress =
         new JobProgress(
-            "search", List.of(), false, List.of(), 1, 2, 4, 0, 0, -1, steps, statistics);
+            "search", List.of(), false, List.of(), 1, 2, 4, 0, 0, -1, 0, steps, statistics);
     String status =
         new JsonObject()
             .set("progress", JobJson.encodeProgress(progress))

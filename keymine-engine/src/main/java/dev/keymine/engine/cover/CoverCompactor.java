@@ -35,7 +35,7 @@ public final class CoverCompactor {
   /** Before an enumeration, they are compacted unless one compacted run has this share. */
   private static final double FINAL_SHARE = 0.95;
 
-  /** Each run is a file of a checkpoint. */
+  /** Each run is an entry of every commit of a checkpoint. */
   private static final int MAX_RUN_COUNT = 128;
 
   /** During the search, a range is this multiple of {@code maxUnpackedSetCount}: a few seconds. */

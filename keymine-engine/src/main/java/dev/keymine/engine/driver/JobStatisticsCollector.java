@@ -65,6 +65,9 @@ public final class JobStatisticsCollector {
   @GuardedBy("this")
   private @Nullable String noReuseReason;
 
+  @GuardedBy("this")
+  private long savedProgress;
+
   private record Hold(List<String> shardIds, boolean lacksFiles, List<String> causes) {}
 
   public record SearchProgress(
@@ -81,6 +84,20 @@ public final class JobStatisticsCollector {
 
   public synchronized void addCount(String name, long amount) {
     counters.put(name, counters.getOrDefault(name, 0L) + amount);
+  }
+
+  public synchronized void setCount(String name, long count) {
+    if (!Long.valueOf(count).equals(counters.put(name, count))) {
+      reportProgress();
+    }
+  }
+
+  /** Raises {@link JobProgress#savedProgress} to {@code progress}. */
+  public synchronized void recordSavedProgress(long progress) {
+    if (progress > savedProgress) {
+      savedProgress = progress;
+      reportProgress();
+    }
   }
 
   /** Runs {@code work}, and adds its duration to the counter {@code name}. */
@@ -213,6 +230,7 @@ public final class JobStatisticsCollector {
               search.counts.keyCount(),
               search.counts.dependencyCount(),
               search.remainingSeconds,
+              savedProgress,
               List.copyOf(steps),
               getStatistics()));
     }

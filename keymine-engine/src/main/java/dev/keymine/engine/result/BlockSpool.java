@@ -50,8 +50,8 @@ final class BlockSpool {
     this.config = config;
   }
 
-  /** Throws {@code DISK_FULL} or {@code MEMORY_EXHAUSTED} if the result has become too large. */
-  synchronized void addBlocks(Region region, List<EncodedBlock> blocks) {
+  /** Returns the stored blocks. See {@link EnumerationOutput#addRegion} for the failures. */
+  synchronized List<Entry> addBlocks(Region region, List<EncodedBlock> blocks) {
     List<Entry> regionEntries = new ArrayList<>();
     for (EncodedBlock block : blocks) {
       blockBytes += block.bytes().length;
@@ -63,6 +63,7 @@ final class BlockSpool {
       entries.put(region.required(), regionEntries);
     }
     checkLimits();
+    return regionEntries;
   }
 
   synchronized long getBlockBytes() {

@@ -57,7 +57,7 @@ public final class ResultBuilder {
   private final LoadedCover localCover;
   private final long maxItemCount;
   private final boolean shared;
-  private final BlockSpool spool;
+  private final EnumerationOutput output;
 
   /**
    * The workers that have the cover and are not sending it, so that the copies double each time.
@@ -65,8 +65,13 @@ public final class ResultBuilder {
   private final BlockingQueue<String> idleSourceIds = new LinkedBlockingQueue<>();
 
   private ResultBuilder(
-      ClusterSession session, NegativeCover cover, List<int[]> columnClasses, long maxItemCount) {
+      ClusterSession session,
+      NegativeCover cover,
+      List<int[]> columnClasses,
+      EnumerationOutput output,
+      long maxItemCount) {
     this.session = session;
+    this.output = output;
     this.maxItemCount = maxItemCount;
     driverId = session.driverId;
     boolean keysOnly = session.options.keysOnly();
@@ -79,14 +84,13 @@ public final class ResultBuilder {
         new CoverHeader(
             session.createTaskId(), setCount, reported.getRhs(), columnClasses, keysOnly);
     localCover = new LoadedCover(session.context, header, reported, () -> {});
-    spool = new BlockSpool(session.engineConfig, session.context.disk());
     idleSourceIds.add(driverId);
     shared = session.workers.listReachableIds().size() > 1;
   }
 
   /**
-   * Returns the minimal items of up to {@code maxLevel} columns that {@code cover} does not refute.
-   * It needs no shard, and an interrupt cancels it.
+   * Completes {@code output} with the minimal items that {@code cover} does not refute, and returns
+   * them. It needs no shard, and an interrupt cancels it.
    *
    * @param cover must not change during the call
    * @param columnClasses as in {@code ProfileResult}
@@ -97,7 +101,7 @@ public final class ResultBuilder {
       ClusterSession session,
       NegativeCover cover,
       List<int[]> columnClasses,
-      int maxLevel,
+      EnumerationOutput output,
       long maxRegionItemCount) {
     ColumnSet empty = ColumnSet.empty(columnClasses.size());
     ColumnSet columns = empty.with(IntStream.range(1, columnClasses.size()).toArray());
@@ -105,9 +109,13 @@ public final class ResultBuilder {
         Math.clamp(countRegionWords(session) / empty.words().length, 1, maxRegionItemCount);
     try (MemoryAccount memory = new MemoryAccount(session.context.getMemory(session.tag))) {
       reserveCover(session, cover, memory);
-      ResultBuilder builder = new ResultBuilder(session, cover, columnClasses, itemCount);
+      ResultBuilder builder = new ResultBuilder(session, cover, columnClasses, output, itemCount);
       return session.statistics.measureTime(
-          "result_microseconds", () -> builder.enumerateAll(new Region(empty, columns, maxLevel)));
+          "result_microseconds",
+          () -> builder.enumerateAll(new Region(empty, columns, output.getMaxLevel())));
+    } catch (RuntimeException | Error e) {
+      output.releaseStorage();
+      throw e;
     }
   }
 
@@ -140,21 +148,17 @@ public final class ResultBuilder {
   }
 
   private EncodedItems enumerateAll(Region lattice) {
-    try {
+    if (output.listOpenRegions(lattice).contains(lattice)) {
       // The first region runs alone, and a single worker is fastest if it needs no other.
       long itemCount = shared ? maxItemCount : REGIONS_PER_WORKER * maxItemCount;
-      EnumerateRegion.Reply first = enumerateRegion(driverId, lattice, itemCount);
-      spool.addBlocks(lattice, first.blocks());
-      if (!first.remainingRegions().isEmpty()) {
-        enumerateOnAllWorkers(
-            new RegionQueue(first.remainingRegions(), session.config.stragglerMargin()));
-      }
-      session.statistics.addCount("result_bytes", spool.getBlockBytes());
-      return spool.toItems();
-    } catch (RuntimeException | Error e) {
-      spool.deleteFile();
-      throw e;
+      output.addRegion(lattice, enumerateRegion(driverId, lattice, itemCount));
     }
+    List<Region> openRegions = output.listOpenRegions(lattice);
+    if (!openRegions.isEmpty()) {
+      enumerateOnAllWorkers(new RegionQueue(openRegions, session.config.stragglerMargin()));
+    }
+    session.statistics.addCount("result_bytes", output.getBlockBytes());
+    return output.toItems();
   }
 
   private void enumerateOnAllWorkers(RegionQueue queue) {
@@ -242,8 +246,7 @@ public final class ResultBuilder {
       queue.abandonRegion(region, workerId);
       throw e;
     }
-    queue.finishRegion(
-        region, () -> spool.addBlocks(region, reply.blocks()), reply.remainingRegions());
+    queue.finishRegion(region, () -> output.addRegion(region, reply), reply.remainingRegions());
   }
 
   private EnumerateRegion.Reply enumerateRegion(String workerId, Region region, long itemCount) {

@@ -4,6 +4,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.result.EnumerationOutput;
 import dev.keymine.engine.search.state.SearchState;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
@@ -46,24 +47,24 @@ final class InterimEnumeration implements AutoCloseable {
   }
 
   /**
-   * Returns the items up to {@code lastLevel}. Meanwhile, and after finding that those do not fit,
-   * passes the low levels above {@code stored} to {@code listener}. The compacted cover must not
-   * change.
+   * Returns the items that complete {@code output}. Meanwhile, and after finding that those do not
+   * fit, passes the low levels above {@code stored} to {@code listener}. The compacted cover must
+   * not change.
    */
   static StoredLevels enumerateLevels(
       ClusterSession session,
       SearchState state,
       StoredLevels stored,
-      int lastLevel,
+      EnumerationOutput output,
       Consumer<StoredLevels> listener) {
     InterimEnumeration interim =
-        new InterimEnumeration(session, state, stored, lastLevel, listener);
+        new InterimEnumeration(session, state, stored, output.getMaxLevel(), listener);
     try (interim) {
       // A second copy of a large cover would not fit the workers.
       if (state.canUnpackCover()) {
         interim.executor.execute(() -> interim.enumerateLowLevels(DELAY));
       }
-      return StoredLevels.enumerateItems(session, state, lastLevel);
+      return StoredLevels.enumerateItems(session, state, output);
     } catch (KeymineException e) {
       if (e.getCode() == ErrorCode.MEMORY_EXHAUSTED || e.getCode() == ErrorCode.DISK_FULL) {
         interim.enumerateLowLevels(Duration.ZERO);
@@ -78,7 +79,9 @@ final class InterimEnumeration implements AutoCloseable {
       while (levels.level() < Math.min(MAX_LEVEL, lastLevel - 1)
           && Math.max(levels.counts().keyCount(), levels.counts().dependencyCount())
               <= MAX_ITEM_COUNT) {
-        levels = StoredLevels.enumerateItems(session, state, levels.level() + 1);
+        levels =
+            StoredLevels.enumerateItems(
+                session, state, new EnumerationOutput(session, levels.level() + 1));
         listener.accept(levels);
       }
     } catch (KeymineException e) {

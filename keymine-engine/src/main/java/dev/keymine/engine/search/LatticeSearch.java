@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ final class LatticeSearch implements AutoCloseable {
 
   private final ClusterSession session;
   private final Shuffler shuffler;
-  private final Checkpointer checkpointer;
+  private final ProgressLog progressLog;
   private final SearchHistory history;
   private final int[] selectedColumns;
   private final long memoryBytes;
@@ -57,7 +58,7 @@ final class LatticeSearch implements AutoCloseable {
   private final int targetLevel;
 
   private @Nullable SearchSpace levelZeroSpace;
-  private @Nullable Checkpoint levelOneCheckpoint;
+  private @Nullable Supplier<Checkpoint> levelOneCheckpoint;
 
   /** What is known before the columns are reduced. */
   private @Nullable SearchState seedState;
@@ -92,7 +93,6 @@ final class LatticeSearch implements AutoCloseable {
   LatticeSearch(ClusterSession session, JobSpecification specification) {
     this.session = session;
     shuffler = new Shuffler(session, this::saveProgress);
-    checkpointer = new Checkpointer(session);
     selectedColumns = session.options.selectColumns(session.snapshot.schema());
     memoryBytes = specification.driverMemoryBytes();
     nanoClock = session.config.nanoClock();
@@ -100,6 +100,7 @@ final class LatticeSearch implements AutoCloseable {
     timeoutNanos = Duration.ofMillis(specification.remainingMillis()).toNanos();
     targetLevel = SearchState.computeTargetLevel(session);
     history = new SearchHistory(session, specification, selectedColumns, targetLevel);
+    progressLog = new ProgressLog(session);
   }
 
   /** Searches up to the target level, or throws {@link ResultTooLargeException}. */
@@ -176,6 +177,7 @@ final class LatticeSearch implements AutoCloseable {
 
   @Override
   public void close() {
+    progressLog.close();
     if (rankingSample != null) {
       rankingSample.releaseStorage();
     }
@@ -211,9 +213,8 @@ final class LatticeSearch implements AutoCloseable {
     if (!history.loadBaseline(sample)) {
       shuffler.retainSmallTable(selectedColumns);
     }
-    Checkpoint checkpoint = state == null && seedState == null ? checkpointer.load() : null;
-    if (checkpoint != null) {
-      restoreCheckpointIfItFits(checkpoint);
+    if (state == null && seedState == null) {
+      progressLog.restoreCheckpoint(this::restoreCheckpointIfItFits);
     }
     if (state == null) {
       if (seedState == null) {
@@ -229,8 +230,9 @@ final class LatticeSearch implements AutoCloseable {
       }
       SearchState reduced = merger.mergeEquivalentColumns();
       history.attachState(reduced, /* reduced= */ true);
-      adoptReducedState(reduced, Checkpoint.capture(reduced, reduced.finished));
+      adoptReducedState(reduced, Checkpoint.captureState(reduced, session.compute));
     }
+    saveProgress();
     session.phases.startPhase("search");
     try {
       searchLevels(sample);
@@ -257,10 +259,10 @@ final class LatticeSearch implements AutoCloseable {
       }
       // The agree sets and the items of deeper levels give way to the next whole level.
       restoreCheckpoint(
-          Objects.requireNonNull(levelOneCheckpoint).reduceToLevelOne(session.compute));
+          Objects.requireNonNull(levelOneCheckpoint).get().reduceToLevelOne(session.compute));
 
+      saveProgress();
       allLevelsTooLarge = true;
-
       searchPasses(sample);
     }
   }
@@ -404,15 +406,18 @@ final class LatticeSearch implements AutoCloseable {
     SearchState searchState = Objects.requireNonNull(state);
     searchState.compactCoverForEnumeration();
     results =
-        InterimEnumeration.enumerateLevels(
-            session,
-            searchState,
-            Objects.requireNonNull(results),
+        progressLog.recordEnumeration(
             level,
-            lowLevels -> {
-              results = lowLevels;
-              reportInterimResult();
-            });
+            output ->
+                InterimEnumeration.enumerateLevels(
+                    session,
+                    searchState,
+                    Objects.requireNonNull(results),
+                    output,
+                    lowLevels -> {
+                      results = lowLevels;
+                      reportInterimResult();
+                    }));
     reportProgress(new PassProgress(nanoClock, this::reportProgress));
   }
 
@@ -441,38 +446,35 @@ final class LatticeSearch implements AutoCloseable {
   private void saveProgress() {
     SearchState searchState = state == null ? seedState : state;
     if (searchState != null) {
-      searchState.runIfUnused(() -> checkpointer.saveIfDue(this::createCheckpoint));
+      searchState.runIfUnused(() -> progressLog.recordState(searchState));
     }
   }
 
-  private Checkpoint createCheckpoint() {
-    SearchState searchState = Objects.requireNonNull(state == null ? seedState : state);
-    return Checkpoint.capture(searchState, state == null ? null : state.finished);
-  }
-
   /** A checkpoint may exceed {@code memoryBytes}: it can precede the check of its last sets. */
-  private void restoreCheckpointIfItFits(Checkpoint checkpoint) {
+  private boolean restoreCheckpointIfItFits(Checkpoint checkpoint) {
     try {
       restoreCheckpoint(checkpoint);
-      resumed = checkpoint.hasReducedColumns();
+      resumed = checkpoint.facts().hasReducedColumns();
       session.statistics.addCount("checkpoints_restored", 1);
+      return true;
     } catch (ResultTooLargeException e) {
       session.log.logDetail(() -> "the checkpoint exceeds memory_bytes=" + memoryBytes);
+      return false;
     }
   }
 
   private void restoreCheckpoint(Checkpoint checkpoint) {
     SearchState restored = checkpoint.restoreState(session, memoryBytes);
-    history.attachState(restored, checkpoint.hasReducedColumns());
-    if (!checkpoint.hasReducedColumns()) {
+    history.attachState(restored, checkpoint.facts().hasReducedColumns());
+    if (!checkpoint.facts().hasReducedColumns()) {
       seedState = restored;
       return;
     }
-    adoptReducedState(restored, checkpoint);
+    adoptReducedState(restored, () -> checkpoint);
   }
 
   /** Merged columns imply items of level 1, so a result has them only with that whole level. */
-  private void adoptReducedState(SearchState reduced, Checkpoint checkpoint) {
+  private void adoptReducedState(SearchState reduced, Supplier<Checkpoint> checkpoint) {
     if (results == null) {
       results = StoredLevels.listLevelOne(session, reduced);
     }

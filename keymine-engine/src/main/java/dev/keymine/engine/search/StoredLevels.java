@@ -1,6 +1,7 @@
 package dev.keymine.engine.search;
 
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.result.EnumerationOutput;
 import dev.keymine.engine.result.ResultBuilder;
 import dev.keymine.engine.search.ranking.LhsRanker;
 import dev.keymine.engine.search.state.SearchState;
@@ -37,17 +38,20 @@ record StoredLevels(
         1, blocks, blocks, countImplicitItems(session, state).add(counter.countItems(block)));
   }
 
-  /** Enumerates the items from the cover, which must be complete up to {@code level}. */
-  static StoredLevels enumerateItems(ClusterSession session, SearchState state, int level) {
+  /**
+   * Enumerates the items from the cover, which must be complete up to the level of {@code output}.
+   */
+  static StoredLevels enumerateItems(
+      ClusterSession session, SearchState state, EnumerationOutput output) {
     EncodedItems items =
         ResultBuilder.buildItems(
             session,
             state.cover,
             state.space.classes(),
-            level,
+            output,
             session.config.maxRegionItemCount());
     return new StoredLevels(
-        level,
+        output.getMaxLevel(),
         items,
         items.listLowestLevels(LhsRanker.MAX_JUDGED_COUNT),
         countImplicitItems(session, state).add(items.countItems()));

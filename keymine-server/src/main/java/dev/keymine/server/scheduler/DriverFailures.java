@@ -1,5 +1,7 @@
 package dev.keymine.server.scheduler;
 
+import dev.keymine.api.JobProgress;
+import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobRecord;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,13 +24,32 @@ final class DriverFailures {
   private final Map<String, String> lastHostIds = new HashMap<>();
   private final Map<String, Restart> restarts = new HashMap<>();
 
+  /** A host that restarts no longer reports the progress of its driver. */
+  private final Map<String, Long> savedProgressByJobId = new HashMap<>();
+
   void retainJobs(Set<String> jobIds) {
+    savedProgressByJobId.keySet().retainAll(jobIds);
     lastHostIds.keySet().retainAll(jobIds);
     restarts.keySet().retainAll(jobIds);
   }
 
   void recordHost(String jobId, String workerId) {
     lastHostIds.put(jobId, workerId);
+  }
+
+  void recordProgress(String jobId, @Nullable JobProgress progress) {
+    if (progress != null) {
+      savedProgressByJobId.merge(jobId, progress.savedProgress(), Math::max);
+    }
+  }
+
+  /** Returns {@code withdrawal} with the highest progress that its job has reported. */
+  Command.Withdrawal addProgress(Command.Withdrawal withdrawal) {
+    return new Command.Withdrawal(
+        withdrawal.driver(),
+        withdrawal.cause(),
+        withdrawal.description(),
+        savedProgressByJobId.getOrDefault(withdrawal.driver().jobId(), 0L));
   }
 
   /** Returns the host of a driver of {@code job} that has failed since the last call, or null. */
@@ -40,7 +61,7 @@ final class DriverFailures {
     }
     long timeMillis = lostCount < 2 ? 0 : nowMillis + (RESTART_DELAY_MILLIS << (lostCount - 2));
     restarts.put(job.getId(), new Restart(lostCount, timeMillis));
-    return lastHostIds.get(job.getId());
+    return lostCount == 0 ? null : lastHostIds.get(job.getId());
   }
 
   boolean isRestartDue(String jobId, long nowMillis) {

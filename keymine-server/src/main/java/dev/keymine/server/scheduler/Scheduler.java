@@ -153,6 +153,7 @@ public final class Scheduler {
       }
       if (job.state() == JobState.RUNNING) {
         driverFailures.recordHost(job.getId(), job.getPlacement().workerId());
+        driverFailures.recordProgress(job.getId(), directory.findProgress(job));
         updateHold(job, nowMillis);
         Hold hold = holds.get(job.getId());
         Command.Withdrawal withdrawal = checkDriver(job, hold, nowMillis);
@@ -226,7 +227,9 @@ public final class Scheduler {
       List<Command.Withdrawal> withdrawals, List<Command.DriverStart> starts, long nowMillis) {
     starts.forEach(
         start -> driverFailures.recordHost(start.queued().jobId(), start.placement().workerId()));
-    log.submitCommand(new Command.ScheduleDrivers(withdrawals, starts, nowMillis));
+    log.submitCommand(
+        new Command.ScheduleDrivers(
+            withdrawals.stream().map(driverFailures::addProgress).toList(), starts, nowMillis));
     for (Command.Withdrawal withdrawal : withdrawals) {
       Hold hold = holds.get(withdrawal.driver().jobId());
       if (hold != null && hold.sinceMillis() < nowMillis) {

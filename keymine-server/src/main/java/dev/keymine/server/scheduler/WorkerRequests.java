@@ -1,6 +1,7 @@
 package dev.keymine.server.scheduler;
 
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobProgress;
 import dev.keymine.api.PartialReason;
 import dev.keymine.api.RuleTask;
 import dev.keymine.common.ErrorCode;
@@ -234,11 +235,14 @@ public final class WorkerRequests {
             : request.message();
     long nowMillis = System.currentTimeMillis();
     String reason = request.code().name().toLowerCase(Locale.ROOT);
+    long savedProgress =
+        directory.findProgress(job) instanceof JobProgress progress ? progress.savedProgress() : 0;
     log.submitCommand(
         cause == null
             ? new Command.FailJob(driver, reason, message, nowMillis)
             : new Command.ScheduleDrivers(
-                List.of(new Command.Withdrawal(driver, cause, "it failed: " + message)),
+                List.of(
+                    new Command.Withdrawal(driver, cause, "it failed: " + message, savedProgress)),
                 List.of(),
                 nowMillis));
     LOGGER.log(

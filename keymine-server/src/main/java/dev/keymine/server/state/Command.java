@@ -196,8 +196,17 @@ public sealed interface Command {
       Backup.Settings settings, @Nullable Boolean distrustsSize, boolean disablesAccess)
       implements Command {}
 
-  /** Returns a running job to the queue. */
-  record Withdrawal(DriverId driver, JobExecution.WithdrawalCause cause, String description) {}
+  /**
+   * Returns a running job to the queue.
+   *
+   * @param savedProgress the last that the driver has reported, or 0
+   */
+  record Withdrawal(
+      DriverId driver, JobExecution.WithdrawalCause cause, String description, long savedProgress) {
+    public Withdrawal(DriverId driver, JobExecution.WithdrawalCause cause, String description) {
+      this(driver, cause, description, 0);
+    }
+  }
 
   /** Starts the job that is queued at the epoch of {@code queued}. */
   record DriverStart(DriverId queued, DriverPlacement placement) {}

@@ -7,10 +7,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch increases whenever a driver is started or withdrawn
  * @param placement the current driver, or the last one of a final job
- * @param lostDriverCount the withdrawals for {@link WithdrawalCause#DRIVER_LOST}
- * @param lostHostCount the withdrawals for {@link WithdrawalCause#HOST_LOST}
+ * @param lostDriverCount the withdrawals for {@link WithdrawalCause#DRIVER_LOST} since {@code
+ *     savedProgress} last grew
+ * @param lostHostCount the same for {@link WithdrawalCause#HOST_LOST}
  * @param needsLargeShare whether a driver has exhausted a small share of memory
  * @param firstStartTimeMillis 0 until a driver is started
+ * @param savedProgress the highest that a withdrawn driver has reported, or 0
  */
 public record JobExecution(
     long epoch,
@@ -19,8 +21,9 @@ public record JobExecution(
     int lostDriverCount,
     int lostHostCount,
     boolean needsLargeShare,
-    long firstStartTimeMillis) {
-  static final JobExecution INITIAL = new JobExecution(0, null, 0, 0, 0, false, 0);
+    long firstStartTimeMillis,
+    long savedProgress) {
+  static final JobExecution INITIAL = new JobExecution(0, null, 0, 0, 0, false, 0, 0);
 
   /** Why a driver is withdrawn from a job that goes on. */
   public enum WithdrawalCause {
@@ -41,7 +44,8 @@ public record JobExecution(
         lostDriverCount,
         lostHostCount,
         needsLargeShare,
-        startCount == 0 ? next.startTimeMillis() : firstStartTimeMillis);
+        startCount == 0 ? next.startTimeMillis() : firstStartTimeMillis,
+        savedProgress);
   }
 
   JobExecution withdrawDriver(WithdrawalCause cause) {
@@ -52,6 +56,15 @@ public record JobExecution(
         lostDriverCount + (cause == WithdrawalCause.DRIVER_LOST ? 1 : 0),
         lostHostCount + (cause == WithdrawalCause.HOST_LOST ? 1 : 0),
         needsLargeShare || cause == WithdrawalCause.SHARE_EXHAUSTED,
-        firstStartTimeMillis);
+        firstStartTimeMillis,
+        savedProgress);
+  }
+
+  /** Forgets the lost drivers if {@code progress} exceeds that of all of them. */
+  JobExecution recordProgress(long progress) {
+    return progress <= savedProgress
+        ? this
+        : new JobExecution(
+            epoch, placement, startCount, 0, 0, needsLargeShare, firstStartTimeMillis, progress);
   }
 }

@@ -62,6 +62,18 @@ public record JobRecord(
         0);
   }
 
+  /** See {@link JobExecution#recordProgress}. */
+  JobRecord recordProgress(long progress) {
+    return new JobRecord(
+        submission,
+        state,
+        execution.recordProgress(progress),
+        result,
+        reason,
+        message,
+        finishTimeMillis);
+  }
+
   /**
    * Keeps {@code interimResult} if it has more levels. A new driver reports the first ones again.
    */

@@ -29,7 +29,10 @@ public final class JobTable {
   static final int MAX_ACTIVE_JOB_COUNT_PER_USER = 2_500;
   static final int MAX_LOST_DRIVER_COUNT = 5;
 
-  /** Stops a job that brings down each of its hosts. Unrelated faults stay far below it. */
+  /**
+   * Stops a job that brings down each of its hosts at the same point. Unrelated faults stay far
+   * below it.
+   */
   public static final int MAX_LOST_HOST_COUNT = 20;
 
   // Both in submit order.
@@ -178,14 +181,15 @@ public final class JobTable {
     if (job == null) {
       return;
     }
-    JobRecord requeued = job.requeueJob(withdrawal.cause(), null);
+    JobRecord requeued =
+        job.recordProgress(withdrawal.savedProgress()).requeueJob(withdrawal.cause(), null);
     JobExecution execution = requeued.execution();
     if (execution.lostDriverCount() < MAX_LOST_DRIVER_COUNT
         && execution.lostHostCount() < MAX_LOST_HOST_COUNT) {
       putJob(requeued);
     } else {
       String message =
-          "The job lost %d drivers, the last one because %s"
+          "The job lost %d drivers without progress, the last one because %s"
               .formatted(
                   execution.lostDriverCount() + execution.lostHostCount(),
                   withdrawal.description());

@@ -4,8 +4,8 @@ import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;
+import dev.keymine.engine.checkpoint.LogStore;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
-import dev.keymine.engine.search.CheckpointStore;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.WorkerRegistration;
 import java.lang.System.Logger.Level;
@@ -22,7 +22,7 @@ public record WorkerAgent(
     DriverHost driverHost,
     WatermarkFile watermarkFile,
     CacheReconciler reconciler,
-    CheckpointStore checkpoints,
+    LogStore checkpoints,
     Supplier<List<StoredSplits>> segments,
     LongSupplier reservedMemoryBytes,
     Path cacheDirectory) {
@@ -56,7 +56,7 @@ public record WorkerAgent(
           watermarkFile.setWatermark(reply.watermark());
         }
         driverHost.applyAssignments(reply.assignments());
-        reply.finishedJobIds().forEach(checkpoints::remove);
+        reply.finishedJobIds().forEach(checkpoints::removeLog);
         if (!replyReceived) {
           LOGGER.log(Level.INFO, "worker=" + registration.getWorkerId() + " reached the leader");
           reconciler.requestRound();

@@ -232,6 +232,28 @@ class SchedulerTest {
   }
 
   @Test
+  void neverFailsAJobWhoseDriversMakeProgress() {
+    log.submitCommand(new Command.SetWorkerDraining("worker-1", true));
+    startJob(0);
+    for (int i = 0; i < JobTable.MAX_LOST_HOST_COUNT; i++) {
+      reportSavedProgress(i + 1);
+      restartHost("restart-" + i);
+      assertThat(getJob().state()).isEqualTo(JobState.RUNNING);
+    }
+  }
+
+  @Test
+  void countsTheLostDriversThatStopAtTheSameProgress() {
+    log.submitCommand(new Command.SetWorkerDraining("worker-1", true));
+    startJob(0);
+    for (int i = 0; i < 3; i++) {
+      reportSavedProgress(7);
+      restartHost("restart-" + i);
+    }
+    assertThat(getJob().execution().lostHostCount()).isEqualTo(3);
+  }
+
+  @Test
   void delaysTheRestartsOfDriversThatFailOnTheOnlyHost() {
     log.submitCommand(new Command.SetWorkerDraining("worker-1", true));
     startJob(0);
@@ -322,6 +344,28 @@ class SchedulerTest {
     scheduler = new Scheduler(state, log, directory, new JobExpiry(state, log)::startExpiry);
   }
 
+  private void reportSavedProgress(long savedProgress) {
+    JobProgress progress =
+        new JobProgress(
+            "search",
+            List.of(),
+            false,
+            List.of(),
+            0,
+            0,
+            1,
+            0,
+            0,
+            -1,
+            savedProgress,
+            List.of(),
+            JobViews.createEmptyStatistics(5));
+    sendHeartbeat(
+        state.findRegistration("worker-0"),
+        List.of(new Heartbeat.Driver(getJob().getDriverId(), progress)));
+    scheduler.runRound(0);
+  }
+
   private void reportHold(DriverId driver) {
     sendHeartbeat(0, List.of(createHeldDriver(driver)));
   }
@@ -344,6 +388,7 @@ class SchedulerTest {
             0,
             0,
             -1,
+            0,
             List.of(),
             JobViews.createEmptyStatistics(5));
     return new Heartbeat.Driver(driver, held);

@@ -1,8 +1,8 @@
 package dev.keymine.server.service;
 
+import dev.keymine.engine.checkpoint.LogProtocol;
 import dev.keymine.engine.runtime.FinishJob;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.engine.search.Checkpoint;
 import dev.keymine.kernel.region.KernelSelector;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
@@ -25,9 +25,13 @@ final class WorkerContexts {
               saved.orTimeout(30, TimeUnit.SECONDS).join();
             }
             CompletableFuture<R> reply = context.transport().send(nodeId, request);
-            if (request instanceof Checkpoint.Save) {
-              var _ = reply.thenRun(() -> saved.complete(true));
-            }
+            var _ =
+                reply.thenAccept(value -> {
+                  if (value instanceof LogProtocol.Append.Reply stored
+                      && stored.missingIndexes().length == 0) {
+                    saved.complete(true);
+                  }
+                });
             return reply;
           }
         };

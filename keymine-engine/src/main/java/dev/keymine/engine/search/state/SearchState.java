@@ -194,8 +194,12 @@ public final class SearchState {
 
   /** Adds the sets of {@code parts}, each of which has no redundant sets. Thread-safe. */
   public void addPackedSets(List<PackedSets> parts) {
-    PackedSets all = PackedSets.concatenate(universe.words().length, parts);
-    boolean compacted = parts.size() == 1;
+    addPackedSets(
+        PackedSets.concatenate(universe.words().length, parts), /* compacted= */ parts.size() == 1);
+  }
+
+  /** {@code compacted} is whether {@code all} has no redundant sets. Thread-safe. */
+  public void addPackedSets(PackedSets all, boolean compacted) {
     if (all.countSets() > maxListSize / 4) {
       extendCover(all.countSets(), () -> cover.addPacked(all, compacted));
       return;

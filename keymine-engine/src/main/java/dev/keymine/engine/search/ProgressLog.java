@@ -1,0 +1,255 @@
+package dev.keymine.engine.search;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.checkpoint.LazyEntry;
+import dev.keymine.engine.checkpoint.LogProtocol;
+import dev.keymine.engine.checkpoint.LogReader;
+import dev.keymine.engine.checkpoint.LogWriter;
+import dev.keymine.engine.cluster.FailureClassifier;
+import dev.keymine.engine.cluster.PeriodicTask;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.result.EnumerationOutput;
+import dev.keymine.engine.search.state.FinishedRegions;
+import dev.keymine.engine.search.state.SearchState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves the progress of a search in its log, in the background, and restores that of an earlier
+ * driver. Thread-safe.
+ */
+final class ProgressLog implements AutoCloseable {
+  /**
+   * A search saves nothing for this many checkpoint intervals, so that a short one pays nothing.
+   */
+  private static final int START_INTERVAL_COUNT = 3;
+
+  /** The output of an enumeration that takes fewer checkpoint intervals is not worth its copies. */
+  private static final int OUTPUT_INTERVAL_COUNT = 10;
+
+  /** Bounds the polling if the checkpoint interval is 0. */
+  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** The bits of {@link LogProtocol.Commit#progress} below the pivots, and those of the pivots. */
+  private static final int WORK_BITS = 32;
+
+  private static final int PIVOT_BITS = 16;
+
+  private final ClusterSession session;
+  private final Duration interval;
+  private final LogWriter writer;
+  private final PeriodicTask poller;
+
+  @GuardedBy("this")
+  private final CoverEntries coverEntries = new CoverEntries();
+
+  @GuardedBy("this")
+  private final ReplacedEntry factsEntry = new ReplacedEntry();
+
+  @GuardedBy("this")
+  private final ReplacedEntry finishedEntry = new ReplacedEntry();
+
+  /** One for each of the first regions of {@link #output}. */
+  @GuardedBy("this")
+  private final List<LazyEntry> outputEntries = new ArrayList<>();
+
+  @GuardedBy("this")
+  private @Nullable EnumerationOutput output;
+
+  /** Whether {@link #output} is an earlier driver's, and no enumeration has taken it. */
+  @GuardedBy("this")
+  private boolean isOutputRestored;
+
+  @GuardedBy("this")
+  private @Nullable Source source;
+
+  @GuardedBy("this")
+  private long dueNanos;
+
+  /** {@code facts} are from an earlier moment of {@code state}. */
+  private record Source(SearchState state, SearchFacts facts) {}
+
+  /** An entry that gets a new id whenever its content changes. */
+  private static final class ReplacedEntry {
+    private @Nullable CheckpointEntry content;
+    private @Nullable LazyEntry entry;
+
+    LazyEntry updateContent(CheckpointEntry next) {
+      if (entry == null || !next.equals(content)) {
+        content = next;
+        entry = new LazyEntry(next::encodeEntry);
+      }
+      return entry;
+    }
+  }
+
+  ProgressLog(ClusterSession session) {
+    this.session = session;
+    interval = session.config.checkpointInterval();
+    writer = new LogWriter(session);
+    dueNanos = System.nanoTime() + interval.multipliedBy(START_INTERVAL_COUNT).toNanos();
+    poller =
+        new PeriodicTask(
+            Collections.max(List.of(interval.dividedBy(4), MIN_POLL_INTERVAL)), this::saveIfDue);
+  }
+
+  /**
+   * Makes later checkpoints have the present facts of {@code state}, whose items no other thread
+   * may change meanwhile. They follow its cover and its finished regions without a call.
+   */
+  synchronized void recordState(SearchState state) {
+    source = new Source(state, SearchFacts.captureFacts(state));
+    saveIfDue();
+  }
+
+  /**
+   * Applies {@code enumeration} to the output for {@code maxLevel}, which has the regions that an
+   * earlier driver has finished, and saves the regions that it adds.
+   */
+  <T> T recordEnumeration(int maxLevel, Function<EnumerationOutput, T> enumeration) {
+    try {
+      return enumeration.apply(takeOutput(maxLevel));
+    } catch (RuntimeException | Error e) {
+      replaceOutput(null);
+      throw e;
+    }
+  }
+
+  /**
+   * Passes the most advanced intact checkpoint, if there is one, to {@code restore}, which returns
+   * whether the search continues from it.
+   */
+  void restoreCheckpoint(Predicate<Checkpoint> restore) {
+    for (LogReader reader : LogReader.listCheckpoints(session)) {
+      List<CheckpointEntry> entries = new ArrayList<>();
+      try {
+        reader.readRequiredEntries(
+            entry -> entries.add(CheckpointEntry.decodeEntry(entry.content())));
+      } catch (KeymineException e) {
+        ignoreWorkerFault(reader, e);
+        continue;
+      }
+      if (restore.test(Checkpoint.fromEntries(entries))) {
+        restoreOutput(reader);
+      }
+      return;
+    }
+  }
+
+  @Override
+  public void close() {
+    poller.close();
+    writer.close();
+    replaceOutput(null);
+  }
+
+  private void restoreOutput(LogReader reader) {
+    try {
+      reader.readOptionalEntries(this::restoreRegion);
+    } catch (KeymineException e) {
+      if (e.getCode() == ErrorCode.DISK_FULL || e.getCode() == ErrorCode.MEMORY_EXHAUSTED) {
+        replaceOutput(null);
+      } else {
+        ignoreWorkerFault(reader, e);
+      }
+    }
+  }
+
+  private synchronized void restoreRegion(LogProtocol.Entry stored) {
+    CheckpointEntry.Output entry =
+        (CheckpointEntry.Output) CheckpointEntry.decodeEntry(stored.content());
+    if (output == null) {
+      output = new EnumerationOutput(session, entry.maxLevel());
+      isOutputRestored = true;
+    }
+    output.addRegion(entry.region().region(), entry.region().reply());
+    // With the same id, the holders need not receive it again.
+    outputEntries.add(
+        new LazyEntry(
+            stored.entryId(),
+            encodeRegion(entry.maxLevel(), output.listRegions(outputEntries.size()).getFirst())));
+    session.statistics.addCount("result_regions_restored", 1);
+  }
+
+  private void ignoreWorkerFault(LogReader reader, KeymineException failure) {
+    if (!FailureClassifier.isWorkerFault(failure)) {
+      throw failure;
+    }
+    session.log.logDetail(
+        () -> "checkpoint worker=%s failed: %s".formatted(reader.getHolderId(), failure));
+  }
+
+  private synchronized EnumerationOutput takeOutput(int maxLevel) {
+    EnumerationOutput next = output;
+    if (next == null || !isOutputRestored || next.getMaxLevel() != maxLevel) {
+      next = new EnumerationOutput(session, maxLevel);
+      replaceOutput(next);
+    }
+    isOutputRestored = false;
+    return next;
+  }
+
+  private synchronized void replaceOutput(@Nullable EnumerationOutput next) {
+    if (output != null && isOutputRestored) {
+      output.releaseStorage();
+    }
+    output = next;
+    isOutputRestored = false;
+    outputEntries.clear();
+  }
+
+  private synchronized void saveIfDue() {
+    if (source == null || System.nanoTime() - dueNanos < 0) {
+      return;
+    }
+    dueNanos = System.nanoTime() + interval.toNanos();
+    if (!writer.hasHolders()) {
+      return;
+    }
+    // A set enters the cover before any work that found it or pruned by it counts as finished, and
+    // the cover never refutes less than before. So it must be read last.
+    FinishedRegions finished = source.state.finished;
+    List<LazyEntry> entries =
+        new ArrayList<>(coverEntries.listEntries(source.state.cover.getContents()));
+    entries.add(factsEntry.updateContent(new CheckpointEntry.Facts(source.facts)));
+    entries.add(finishedEntry.updateContent(new CheckpointEntry.Finished(finished)));
+    int requiredCount = entries.size();
+    updateOutputEntries();
+    entries.addAll(outputEntries);
+    writer.saveCheckpoint(
+        entries, requiredCount, measureProgress(source.facts, finished) + outputEntries.size());
+  }
+
+  @GuardedBy("this")
+  private void updateOutputEntries() {
+    if (output != null
+        && (!outputEntries.isEmpty()
+            || output.getElapsedTime().compareTo(interval.multipliedBy(OUTPUT_INTERVAL_COUNT))
+                >= 0)) {
+      for (Supplier<EnumerationOutput.FinishedRegion> region :
+          output.listRegions(outputEntries.size())) {
+        outputEntries.add(new LazyEntry(encodeRegion(output.getMaxLevel(), region)));
+      }
+    }
+  }
+
+  private static Supplier<byte[]> encodeRegion(
+      int maxLevel, Supplier<EnumerationOutput.FinishedRegion> region) {
+    return () -> new CheckpointEntry.Output(maxLevel, region.get()).encodeEntry();
+  }
+
+  /** Orders checkpoints by their level, then by their pivots, and then by their smaller work. */
+  private static long measureProgress(SearchFacts facts, FinishedRegions finished) {
+    long level = facts.hasReducedColumns() ? Math.min(finished.level(), Short.MAX_VALUE) : 0;
+    return (((level << PIVOT_BITS) + finished.pivots().size()) << WORK_BITS)
+        + facts.countProvenItems();
+  }
+}
