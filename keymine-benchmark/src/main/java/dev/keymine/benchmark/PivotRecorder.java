@@ -12,10 +12,11 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.search.region.worker.RegionOperators;
+import dev.keymine.engine.shuffle.protocol.LoadTask;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.kernel.region.KernelSelector;
-import dev.keymine.kernel.region.RoundResult;
 import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.kernel.region.ScalarKernel;
 import dev.keymine.lattice.PackedSets;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -51,8 +53,8 @@ final class PivotRecorder {
   private final long memoryBytes;
   private final Map<String, WorkerContext> contexts = new ConcurrentHashMap<>();
 
-  /** The exchanges that have the conflicting rows of narrow shuffles, and so belong to no pivot. */
-  private final Set<Long> conflictExchangeIds = ConcurrentHashMap.newKeySet();
+  /** The stages and the tasks that have the conflicting rows of narrow shuffles, and no pivot. */
+  private final Set<Long> conflictLeaseIds = ConcurrentHashMap.newKeySet();
 
   /** By table index, in the order of their first replies. */
   @GuardedBy("this")
@@ -82,7 +84,7 @@ final class PivotRecorder {
   record Result(JobOutcome outcome, List<Recording> recordings) {}
 
   private static final class Pivot {
-    final List<RecordedRound> rounds = new ArrayList<>();
+    final Map<Long, RecordedRound> roundsByFeed = new TreeMap<>();
     long rowCount;
     long workCount;
 
@@ -143,9 +145,7 @@ final class PivotRecorder {
                   JobOptions.Priority.NORMAL,
                   options.workerCount()),
               _ -> {},
-              // Each request then holds its task, with the sets that a broadcast would deliver.
               SearchConfig.builder()
-                  .setMaxInlineSetCount(Integer.MAX_VALUE)
                   // A backup would search the same rows again.
                   .setStragglerMargin(Duration.ofDays(1))
                   .build());
@@ -157,18 +157,25 @@ final class PivotRecorder {
     return new Transport() {
       @Override
       public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
-        if (request instanceof SendRows rows
+        if (request instanceof PackRows rows
             && rows.streams().stream().anyMatch(stream -> stream.conflicts() != null)) {
-          conflictExchangeIds.add(rows.exchangeId());
+          conflictLeaseIds.add(rows.stageId());
+        }
+        if (request instanceof LoadTask load && conflictLeaseIds.contains(load.stageId())) {
+          conflictLeaseIds.add(load.taskId());
         }
         CompletableFuture<R> reply = network.send(nodeId, request);
         if (!(request instanceof ValidateRows round)
-            || !pivotIndexes.contains(findPivotIndex(round))) {
+            || conflictLeaseIds.contains(round.input().taskId())) {
           return reply;
         }
-        // The driver releases the exchange only after it has this reply.
+        // The driver releases the task only after it has this reply.
         return reply.thenApply(result -> {
-          addRound(Objects.requireNonNull(contexts.get(nodeId)), round, (RoundResult) result);
+          WorkerContext context = Objects.requireNonNull(contexts.get(nodeId));
+          RoundTask task = RegionOperators.readTask(context, round);
+          if (pivotIndexes.contains(findPivotIndex(task))) {
+            addRound(context, task, round, (ValidateRows.Reply) result);
+          }
           return result;
         });
       }
@@ -176,11 +183,8 @@ final class PivotRecorder {
   }
 
   /** Returns the table index of the pivot, or -1 for a round outside the search of all levels. */
-  private int findPivotIndex(ValidateRows request) {
-    RoundTask task = Objects.requireNonNull(request.task());
-    if (task.region().isLimited()
-        || task.route().isEmpty()
-        || conflictExchangeIds.contains(request.input().exchangeId())) {
+  private int findPivotIndex(RoundTask task) {
+    if (task.region().isLimited() || task.route().isEmpty()) {
       return -1;
     }
     // The route of a heavy value adds only lower bits to its pivot.
@@ -189,17 +193,16 @@ final class PivotRecorder {
   }
 
   private synchronized void addRound(
-      WorkerContext context, ValidateRows request, RoundResult result) {
-    RoundTask task = Objects.requireNonNull(request.task());
+      WorkerContext context, RoundTask task, ValidateRows request, ValidateRows.Reply result) {
     Compute compute = new SequentialCompute();
     long[][] partitions =
-        ShuffleOperators.getExchange(context, request.tag(), request.input().exchangeId())
+        ShuffleOperators.getTaskRecords(context, request.tag(), request.input().taskId())
             .getDeduplicatedPartitions(
                 request.input(),
                 request.recordCount(),
                 request.finished().length,
                 context.getCompute(request.tag()));
-    Pivot pivot = pivots.computeIfAbsent(findPivotIndex(request), _ -> new Pivot());
+    Pivot pivot = pivots.computeIfAbsent(findPivotIndex(task), _ -> new Pivot());
     pivot.workCount += result.workCount();
     List<long[]> kept = new ArrayList<>();
     for (int i = 0; i < partitions.length; i++) {
@@ -214,10 +217,16 @@ final class PivotRecorder {
     }
     if (!kept.isEmpty()) {
       int wordCount = task.agreeSets().length;
-      pivot.rounds.add(
+      // The tasks of a feed share their sets and plans, and so are replayed as one round.
+      RecordedRound earlier = pivot.roundsByFeed.get(request.position().feedId());
+      kept.addAll(0, earlier == null ? List.of() : List.of(earlier.partitions()));
+      pivot.roundsByFeed.put(
+          request.position().feedId(),
           new RecordedRound(
               task.withAgreeSets(new long[wordCount][0]),
-              PackedSets.packSets(task.agreeSets(), compute),
+              earlier == null
+                  ? PackedSets.packSets(task.agreeSets(), compute)
+                  : earlier.knownSets(),
               kept.toArray(long[][]::new),
               new PackedSets(wordCount, List.of())));
     }
@@ -238,7 +247,7 @@ final class PivotRecorder {
                   memoryBytes,
                   pivot.rowCount,
                   pivot.workCount,
-                  pivot.rounds.parallelStream()
+                  pivot.roundsByFeed.values().parallelStream()
                       .map(round ->
                           new RecordedRound(
                               round.task(),

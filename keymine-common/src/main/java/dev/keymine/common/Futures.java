@@ -11,6 +11,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,6 +32,36 @@ public final class Futures {
       throw KeymineException.from(e);
     } catch (ExecutionException | CancellationException e) {
       throw KeymineException.from(e);
+    }
+  }
+
+  /**
+   * Waits for at most {@code timeout}, and returns whether {@code future} has succeeded or failed.
+   */
+  public static boolean awaitCompletion(Future<?> future, Duration timeout) {
+    try {
+      future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw KeymineException.from(e);
+    } catch (ExecutionException | CancellationException | TimeoutException e) {
+      return future.isDone();
+    }
+  }
+
+  /** Waits for {@code thread} to end, and keeps an interrupt for the caller. */
+  public static void joinUninterruptibly(Thread thread) {
+    boolean interrupted = false;
+    while (thread.isAlive()) {
+      try {
+        thread.join();
+      } catch (InterruptedException e) {
+        interrupted = true;
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 

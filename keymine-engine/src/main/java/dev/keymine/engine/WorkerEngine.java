@@ -45,7 +45,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class WorkerEngine implements AutoCloseable {
   /**
    * A job's state is released after this long without a request, since its driver is then gone.
-   * Waves and encoding runs renew it, and a successor may need the memory.
+   * Shuffles and encoding runs renew it, and a successor may need the memory.
    */
   private static final Duration JOB_LEASE = Duration.ofSeconds(30);
 
@@ -98,7 +98,7 @@ public final class WorkerEngine implements AutoCloseable {
     new IncrementalOperators(context, shuffles).registerHandlers(router);
     baselines.registerHandlers(router);
     new BaselineOperators(context, baselines).registerHandlers(router);
-    new JoinOperators(context).registerHandlers(router);
+    new JoinOperators(context, shuffles).registerHandlers(router);
     new ResultOperators(context).registerHandlers(router);
     CompactSets.registerHandler(router, context);
     router.registerAction(DropSnapshot.class, this::dropSnapshot);

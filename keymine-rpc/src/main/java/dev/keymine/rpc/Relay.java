@@ -1,12 +1,8 @@
 package dev.keymine.rpc;
 
 import dev.keymine.common.Futures;
-import dev.keymine.common.KeymineException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -37,25 +33,5 @@ public final class Relay {
             targetId, _ -> new Semaphore(MAX_THROTTLED_REQUESTS_PER_TARGET, true)),
         1,
         () -> forwardRequest(targetId, request));
-  }
-
-  /**
-   * Sends {@code requests[i]} to {@code targetIds[i]}, all at once. A failure names the first
-   * target that did not answer.
-   */
-  public Acknowledgement forwardAll(
-      List<String> targetIds, List<? extends Request<Acknowledgement>> requests) {
-    List<Future<Acknowledgement>> replies = new ArrayList<>();
-    for (int i = 0; i < requests.size(); i++) {
-      replies.add(transport.send(targetIds.get(i), requests.get(i)));
-    }
-    for (int i = 0; i < replies.size(); i++) {
-      try {
-        Futures.await(replies.get(i));
-      } catch (KeymineException e) {
-        throw e.attributeToPeer(targetIds.get(i));
-      }
-    }
-    return Acknowledgement.INSTANCE;
   }
 }

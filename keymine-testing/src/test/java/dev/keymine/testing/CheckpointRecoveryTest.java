@@ -62,7 +62,6 @@ class CheckpointRecoveryTest {
           .setWitnessRowCount(8)
           .setShuffleMode(SearchConfig.ShuffleMode.WIDE)
           .setCheckpointInterval(Duration.ZERO)
-          .setMaxInlineSetCount(0)
           .setMaxUnpackedSetCount(16)
           .setMaxRegionItemCount(32)
           .setStragglerMargin(Duration.ofDays(1))

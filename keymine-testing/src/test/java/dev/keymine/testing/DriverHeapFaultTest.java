@@ -37,7 +37,7 @@ class DriverHeapFaultTest {
   @CsvSource({
     "AgreeSetBuffer.flushSets, 6, 0, 1",
     "AgreeSetBuffer.flushSets, 6, 0, 2",
-    "TaskSender.addReplies, 20, 1000000000, 2",
+    "SetCollector.addQueuedReports, 20, 1000000000, 2",
     "NegativeCover., 100, 0, 2",
     "dev.keymine.engine.search., 200, 0, 1",
     "dev.keymine.engine.search., 400, 20000, 2"

@@ -9,8 +9,8 @@ import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
-import dev.keymine.engine.shuffle.protocol.PushBlock;
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
+import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.InputOptions;
@@ -91,7 +91,12 @@ class EngineLimitsTest {
 
     JobOutcome outcome = runAndCompare(files, workerCount, memoryBytes, config);
 
-    assertThat(outcome.statistics().counters().get("later_waves")).isPositive();
+    assertThat(
+            outcome
+                .statistics()
+                .counters()
+                .get(mode == SearchConfig.ShuffleMode.WIDE ? "later_tasks" : "later_waves"))
+        .isPositive();
     assertThat(outcome.statistics().phases())
         .allMatch(phase -> phase.peakMemoryBytes() <= memoryBytes);
   }
@@ -127,21 +132,18 @@ class EngineLimitsTest {
   }
 
   @Test
-  void sendsShortStreamsInOneBlockForEachLaneAndReducer() throws IOException {
+  void pullsShortStreamsInOnePage() throws IOException {
     RandomTable table = NearMissTable.create(new SplittableRandom(1), 1, "id-");
     try (FaultyCluster cluster = new FaultyCluster(root, 3, FaultyCluster.Resources.DEFAULT)) {
       cluster.writeShards(table, 1);
       Snapshot snapshot = cluster.createSnapshot("snapshot");
-      AtomicInteger laneReducerPairCount = new AtomicInteger();
-      Queue<PushBlock> blocks = new ConcurrentLinkedQueue<>();
+      Queue<PullSlice.Page> pages = new ConcurrentLinkedQueue<>();
       cluster.network.setInterceptor(message -> {
-        if (message.request() instanceof SendRows send) {
-          // A sender has one sender thread for each of its two compute threads.
-          laneReducerPairCount.addAndGet(2 * send.reducerIds().size());
-        } else if (message.request() instanceof PushBlock block) {
-          blocks.add(block);
+        Object reply = cluster.network.deliverMessage(message);
+        if (reply instanceof PullSlice.Page page) {
+          pages.add(page);
         }
-        return cluster.network.deliverMessage(message);
+        return reply;
       });
 
       JobOutcome outcome =
@@ -155,14 +157,14 @@ class EngineLimitsTest {
 
       assertThat(EngineScenario.listItems(outcome.result()))
           .isEqualTo(NearMissTable.listExpectedItems(table));
-      assertThat(blocks)
-          .hasSizeLessThanOrEqualTo(laneReducerPairCount.get())
-          .anyMatch(block -> block.batches().size() > 1);
+      assertThat(pages)
+          .allMatch(page -> page.nextRun() < 0)
+          .anyMatch(page -> page.blocks().size() > 1);
     }
   }
 
   @Test
-  void explainsColumnsOfFewValuesInOneWave() throws IOException {
+  void explainsColumnsOfFewValuesInOneScan() throws IOException {
     List<Path> files =
         GeneratedTables.generateTable(
             root.resolve("table"), "random --columns 2 --values 3 --rows 1000000");
@@ -178,7 +180,7 @@ class EngineLimitsTest {
                 new Transport() {
                   @Override
                   public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
-                    sendCount.addAndGet(request instanceof SendRows ? 1 : 0);
+                    sendCount.addAndGet(request instanceof PackRows ? 1 : 0);
                     return transport.send(nodeId, request);
                   }
                 })) {
@@ -191,7 +193,7 @@ class EngineLimitsTest {
                   .explain(snapshot, List.of("column_0"), "column_1", false)
                   .violatingGroupCount())
           .isEqualTo(3);
-      assertThat(sendCount).as("waves for values whose rows the sender merges").hasValue(1);
+      assertThat(sendCount).as("scans for values whose rows the sender merges").hasValue(1);
     }
   }
 
@@ -257,7 +259,7 @@ class EngineLimitsTest {
         // A 32-bit sum would not notice that these rows are missing.
         LongSupplier claimedCount = () -> extraRowCount - (losing.getAndSet(false) ? 1L << 32 : 0);
         return switch (reply) {
-          case SendRows.Receipt receipt -> addSkippedRows(receipt, claimedCount.getAsLong());
+          case PackRows.Receipt receipt -> receipt.addSkippedRows(claimedCount.getAsLong());
           case SortFingerprints.Receipt receipt ->
               new SortFingerprints.Receipt(
                   receipt.attemptId(),
@@ -312,19 +314,6 @@ class EngineLimitsTest {
           .as("a byte or more of two fingerprints, for the two thirds of the rows that move")
           .isGreaterThanOrEqualTo(2L * rowCount * 2 / 3);
     }
-  }
-
-  private static SendRows.Receipt addSkippedRows(SendRows.Receipt receipt, long rowCount) {
-    List<SendRows.StreamReceipt> streams =
-        receipt.streams().stream()
-            .map(stream ->
-                new SendRows.StreamReceipt(
-                    stream.recordCounts(),
-                    stream.skippedRowCount() + rowCount,
-                    stream.nullRowCount(),
-                    stream.truncated()))
-            .toList();
-    return new SendRows.Receipt(receipt.attemptId(), streams, receipt.receiveNanos());
   }
 
   /**

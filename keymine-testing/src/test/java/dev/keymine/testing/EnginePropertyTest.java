@@ -41,8 +41,8 @@ class EnginePropertyTest {
 
   @ParameterizedTest
   @CsvSource({
-    "WIDE, wide_shuffles heavy_splits later_waves capped_rounds resident_searches relayed_waves backups_won",
-    "NARROW, narrow_checks suspect_checks pilot_checks later_waves relayed_waves backups_won",
+    "WIDE, wide_shuffles heavy_splits later_tasks set_syncs capped_rounds resident_searches relayed_shuffles backups_won",
+    "NARROW, narrow_checks suspect_checks pilot_checks later_waves relayed_shuffles backups_won",
     "CHEAPEST, wide_shuffles narrow_checks prefetched_waves retained_tables"
   })
   void matchesReferenceOnSmallTables(ShuffleMode mode, String expectedCounters) {
@@ -75,7 +75,7 @@ class EnginePropertyTest {
           checkJobs(
               table, drawScenario(random, 32), List.of(drawJob(table, random)), random, directory);
         });
-    assertCounted("later_waves", 20);
+    assertCounted("later_tasks", 20);
   }
 
   @Test
@@ -97,7 +97,7 @@ class EnginePropertyTest {
             wordCounts.add(Math.ceilDiv(outcome.result().columnClasses().size(), Long.SIZE));
           }
         });
-    assertCounted("later_waves", 20);
+    assertCounted("later_tasks", 20);
 
     if (SeedRunner.usesDefaultSeeds()) {
       assertThat(wordCounts).as("words in a set of column classes").contains(1, 2, 3);

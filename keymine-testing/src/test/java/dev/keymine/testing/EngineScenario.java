@@ -93,7 +93,6 @@ record EngineScenario(
                     chooseElement(random, 0, 0, 64, 512, 4096, 1 << 30)))
             .setCheckpointInterval(
                 chooseElement(random, Duration.ZERO, defaults.checkpointInterval()))
-            .setMaxInlineSetCount(witnessBudget <= 2 ? 0 : defaults.maxInlineSetCount())
             .setMaxUnpackedSetCount(
                 sampleRowCount == 32
                     ? 2
@@ -121,7 +120,6 @@ record EngineScenario(
         .setMaxConflictCount(256)
         .setMinPilotBytes(64 << 10)
         .setShuffleMode(mode)
-        .setMaxInlineSetCount(256)
         .setMaxUnpackedSetCount(1024)
         .build();
   }

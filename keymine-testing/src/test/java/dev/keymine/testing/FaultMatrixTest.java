@@ -2,6 +2,7 @@ package dev.keymine.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -12,6 +13,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Injects each kind of fault at each named {@link FaultPoint}. */
 @ChecksThreadLeaks
 class FaultMatrixTest {
+  /** The driver chooses the reducers as it goes, so a job may never use the victim at a point. */
+  private static final int MAX_JOB_COUNT = 6;
+
   @TempDir Path root;
 
   @ParameterizedTest
@@ -24,10 +28,15 @@ class FaultMatrixTest {
         (seed, directory) -> {
           FaultPoint point = points.get(seed % points.size());
           try {
-            FaultCase faultCase =
-                new FaultCase(
-                    fault, point, new SplittableRandom(seed * 100L + fault.ordinal()), directory);
-            assertThat(faultCase.runCase()).as("the fault fired").isTrue();
+            boolean fired = false;
+            for (int job = 0; job < MAX_JOB_COUNT && !fired; job++) {
+              SplittableRandom random =
+                  new SplittableRandom(job * 1_000_000L + seed * 100L + fault.ordinal());
+              fired =
+                  new FaultCase(fault, point, random, Files.createTempDirectory(directory, "case"))
+                      .runCase();
+            }
+            assertThat(fired).as("the fault fired").isTrue();
           } catch (AssertionError | RuntimeException e) {
             throw new AssertionError(fault + " at " + point + ": " + e, e);
           }

@@ -20,15 +20,14 @@ import dev.keymine.engine.search.fingerprint.protocol.CheckFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.FetchFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.ReleaseFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
-import dev.keymine.engine.search.region.protocol.StoreTask;
+import dev.keymine.engine.search.region.protocol.ReadSets;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
-import dev.keymine.engine.shuffle.protocol.CloseExchange;
 import dev.keymine.engine.shuffle.protocol.FindRows;
-import dev.keymine.engine.shuffle.protocol.OpenExchange;
-import dev.keymine.engine.shuffle.protocol.PushBlock;
-import dev.keymine.engine.shuffle.protocol.RelayBlocks;
+import dev.keymine.engine.shuffle.protocol.LoadTask;
+import dev.keymine.engine.shuffle.protocol.PackRows;
+import dev.keymine.engine.shuffle.protocol.PullSlice;
+import dev.keymine.engine.shuffle.protocol.ReleaseLease;
 import dev.keymine.engine.shuffle.protocol.SampleRows;
-import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.engine.snapshot.ReadRow;
 import dev.keymine.rpc.Request;
@@ -49,34 +48,34 @@ enum FaultPoint implements FaultSite {
   DICTIONARY(AddValues.class, "encode"),
   STORE_COLUMNS(EncodeColumns.class, "encode"),
   SAMPLE(SampleRows.class, "seed"),
-  OPEN_EXCHANGE(OpenExchange.class, "seed"),
+  LOAD_TASK(LoadTask.class, "search/wide"),
   NARROW_SEND(SortFingerprints.class, "seed"),
   NARROW_BLOCK(FetchFingerprints.class, "seed"),
   NARROW_CHECK(CheckFingerprints.class, "seed"),
-  SUSPECT_SEND(SendRows.class, "seed/suspects"),
-  SUSPECT_BLOCK(PushBlock.class, "seed/suspects"),
-  WIDE_SEND(SendRows.class, "search/wide"),
-  WIDE_BLOCK(PushBlock.class, "search/wide"),
-  VALIDATION_TREE(StoreTask.class, "search/wide"),
-  CLOSE_EXCHANGE(CloseExchange.class, "search"),
+  SUSPECT_SEND(PackRows.class, "seed/suspects"),
+  SUSPECT_BLOCK(PullSlice.class, "seed/suspects"),
+  WIDE_SEND(PackRows.class, "search/wide"),
+  WIDE_BLOCK(PullSlice.class, "search/wide"),
+  VALIDATION_TREE(ReadSets.class, "search/wide"),
+  RELEASE_LEASE(ReleaseLease.class, "search"),
   CHECKPOINT(LogProtocol.Append.class, "search"),
   RANK(SortFingerprints.class, "rank"),
-  EXPLAIN_SEND(SendRows.class, "explain"),
+  EXPLAIN_SEND(PackRows.class, "explain"),
   EXPLAIN_FIND_ROWS(FindRows.class, "explain"),
   EXPLAIN_READ_ROW(ReadRow.class, "explain"),
   DICTIONARY_FIRST_HOP(RelayRequest.class, "encode", Routing.TWO_HOP),
   DICTIONARY_SECOND_HOP(AddValues.class, "encode", Routing.TWO_HOP),
   NARROW_FIRST_HOP(FetchFingerprints.Relayed.class, "seed", Routing.TWO_HOP),
   NARROW_SECOND_HOP(FetchFingerprints.class, "seed", Routing.TWO_HOP),
-  WIDE_FIRST_HOP(RelayBlocks.class, "search/wide", Routing.TWO_HOP),
-  WIDE_SECOND_HOP(PushBlock.class, "search/wide", Routing.TWO_HOP),
+  WIDE_FIRST_HOP(PullSlice.Relayed.class, "search/wide", Routing.TWO_HOP),
+  WIDE_SECOND_HOP(PullSlice.class, "search/wide", Routing.TWO_HOP),
 
   SAVE_DICTIONARIES(CloseDictionaries.class, "encode"),
   FINISH_ENCODING(FinishRun.class, "encode"),
   PROBE_SEND(SortFingerprints.class, "search"),
   VALIDATION(ValidateRows.class, "search/wide"),
-  RETAIN_SEND(SendRows.class, "seed"),
-  RETAIN_BLOCK(PushBlock.class, "seed"),
+  RETAIN_SEND(PackRows.class, "seed"),
+  RETAIN_BLOCK(PullSlice.class, "seed"),
   NARROW_TAILS(FetchFingerprints.class, ""),
   NARROW_RELEASE(ReleaseFingerprints.class, "seed");
 

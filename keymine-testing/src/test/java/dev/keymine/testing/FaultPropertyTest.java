@@ -15,11 +15,11 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.RuleOutcome;
-import dev.keymine.engine.join.protocol.SendValues;
+import dev.keymine.engine.join.protocol.PackValues;
 import dev.keymine.engine.rule.driver.RuleJob;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
 import dev.keymine.engine.search.level.protocol.CheckCandidates;
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.ShardLocation;
@@ -333,9 +333,9 @@ class FaultPropertyTest {
       if (fault != null) {
         injectFault(fault, message);
       }
-      if ((message.request() instanceof SendRows
+      if ((message.request() instanceof PackRows
               || message.request() instanceof SortFingerprints
-              || message.request() instanceof SendValues)
+              || message.request() instanceof PackValues)
           && replacesDriver.getAndSet(false)) {
         throw new KeymineException(ErrorCode.STALE_EPOCH, "Injected replacement of the driver");
       }

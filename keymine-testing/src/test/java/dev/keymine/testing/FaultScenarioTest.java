@@ -18,12 +18,11 @@ import dev.keymine.engine.search.CheckpointEntry;
 import dev.keymine.engine.search.fingerprint.protocol.CheckFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.FetchFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
-import dev.keymine.engine.search.region.protocol.ValidateRows;
-import dev.keymine.engine.shuffle.protocol.CloseExchange;
-import dev.keymine.engine.shuffle.protocol.OpenExchange;
-import dev.keymine.engine.shuffle.protocol.PushBlock;
-import dev.keymine.engine.shuffle.protocol.SendRows;
-import dev.keymine.engine.shuffle.worker.ShuffleOperators;
+import dev.keymine.engine.shuffle.protocol.LoadTask;
+import dev.keymine.engine.shuffle.protocol.PackRows;
+import dev.keymine.engine.shuffle.protocol.PullSlice;
+import dev.keymine.engine.shuffle.protocol.ReleaseLease;
+import dev.keymine.engine.shuffle.worker.LeaseKey;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.ByteSlice;
 import dev.keymine.rpc.Request;
@@ -181,10 +180,20 @@ class FaultScenarioTest {
   }
 
   @Test
-  void repeatsAWaveWhoseBlockWasAcknowledgedButLost() throws IOException {
+  void repeatsATaskWhoseSliceLacksRecords() throws IOException {
     startCluster(Resources.DEFAULT);
-    FaultTrigger.installTrigger(
-        cluster, FaultPoint.SUSPECT_BLOCK, VICTIM_ID, 0, _ -> Acknowledgement.INSTANCE);
+    AtomicBoolean dropping = new AtomicBoolean(true);
+    cluster.network.setInterceptor(message -> {
+      Object reply = cluster.network.deliverMessage(message);
+      // A stream with fewer than two records is never read.
+      return reply instanceof PullSlice.Page page
+              && cluster.getPhase().equals("search")
+              && !page.blocks().isEmpty()
+              && page.blocks().getFirst().records().length() > 64
+              && dropping.getAndSet(false)
+          ? new PullSlice.Page(List.of(), page.nextRun())
+          : reply;
+    });
 
     JobOutcome outcome = runJob();
 
@@ -215,30 +224,23 @@ class FaultScenarioTest {
   }
 
   @Test
-  void releasesAWaveWhoseCloseRequestWasLostWhenTheNextOneOpens() throws IOException {
+  void releasesATaskWhoseReleaseWasLostWhenTheNextOneIsLoaded() throws IOException {
     startCluster(Resources.DEFAULT);
     Set<Long> unclosedIds = ConcurrentHashMap.newKeySet();
     Set<Long> leakedIds = ConcurrentHashMap.newKeySet();
-    AtomicInteger mostOpenCount = new AtomicInteger();
+
     cluster.network.setInterceptor(message -> {
-      if (message.targetId().equals(VICTIM_ID)
-          && message.request() instanceof CloseExchange close) {
-        unclosedIds.add(close.exchangeId());
+      if (message.targetId().equals(VICTIM_ID) && message.request() instanceof ReleaseLease close) {
+        unclosedIds.add(close.leaseId());
         return Acknowledgement.INSTANCE;
       }
-      // Otherwise the first pivot may end before the third slot has started.
-      if (message.request() instanceof ValidateRows rows && rows.slotIndex() > 0) {
-        waitUntil("three waves are open", () -> mostOpenCount.get() >= 3);
-      }
+
       List<Long> earlierIds = List.copyOf(unclosedIds);
       Object reply = cluster.network.deliverMessage(message);
-      if (message.targetId().equals(VICTIM_ID) && message.request() instanceof OpenExchange open) {
-        // Each of three slots has a wave in flight, so earlier waves may be open at the request.
-        mostOpenCount.accumulateAndGet(open.openIds().length, Math::max);
+      if (message.targetId().equals(VICTIM_ID) && message.request() instanceof LoadTask open) {
         earlierIds.stream()
-            .filter(
-                id -> id < open.exchangeId() && LongStream.of(open.openIds()).noneMatch(id::equals))
-            .filter(this::isExchangeOpen)
+            .filter(id -> id < open.taskId() && LongStream.of(open.openIds()).noneMatch(id::equals))
+            .filter(this::hasLease)
             .forEach(leakedIds::add);
       }
       return reply;
@@ -247,7 +249,6 @@ class FaultScenarioTest {
     assertComplete(runJob());
     assertThat(unclosedIds).hasSizeGreaterThan(2);
     assertThat(leakedIds).isEmpty();
-    assertThat(mostOpenCount).hasValue(3);
   }
 
   @ParameterizedTest
@@ -381,14 +382,14 @@ class FaultScenarioTest {
   @ValueSource(booleans = {false, true})
   void deliversWholeLevelsIfTheCoverIsTooLargeForTheDriver(boolean limitsTime) throws IOException {
     table = createRandomTable(21, 40, 3);
-    // This holds 485 sets. Level 4 needs about 500 to 520, depending on the order of the pairs, and
+    // This holds 400 sets. Level 4 needs about 470 to 520, depending on the order of the pairs, and
     // a limit in that range would let either job end on either side of it.
-    startCluster(new Resources(Resources.DEFAULT.memoryBytes(), Long.MAX_VALUE, 19_400));
+    startCluster(new Resources(Resources.DEFAULT.memoryBytes(), Long.MAX_VALUE, 16_000));
     // The shuffle of the first pivot blocks until the search of all levels has used up
     // its time.
     AtomicBoolean blocking = new AtomicBoolean(limitsTime);
     cluster.network.setInterceptor(message -> {
-      if (message.request() instanceof SendRows send
+      if (message.request() instanceof PackRows send
           && send.streams().getFirst().conflicts() == null
           && cluster.getPhase().equals("search")
           && blocking.getAndSet(false)) {
@@ -460,13 +461,8 @@ class FaultScenarioTest {
         () -> cluster.runJob(driverId, tag, snapshot, 0, CONFIG), Thread::startVirtualThread);
   }
 
-  private boolean isExchangeOpen(long exchangeId) {
-    try {
-      var _ = ShuffleOperators.getExchange(cluster.getContext(VICTIM_ID), TAG, exchangeId);
-      return true;
-    } catch (KeymineException e) {
-      return false;
-    }
+  private boolean hasLease(long leaseId) {
+    return cluster.getContext(VICTIM_ID).jobs().hasResource(TAG, new LeaseKey(leaseId));
   }
 
   private static int countFinishedPivots(LogProtocol.Append request) {
@@ -481,12 +477,12 @@ class FaultScenarioTest {
 
   private static @Nullable JobTag findShuffleTag(Request<?> request) {
     return switch (request) {
-      case OpenExchange open -> open.tag();
-      case SendRows send -> send.tag();
-      case PushBlock block -> block.tag();
+      case LoadTask load -> load.tag();
+      case PackRows send -> send.tag();
+      case PullSlice pull -> pull.tag();
       case SortFingerprints sort -> sort.tag();
       case FetchFingerprints fetch -> fetch.tag();
-      case CloseExchange close -> close.tag();
+      case ReleaseLease close -> close.tag();
       default -> null;
     };
   }

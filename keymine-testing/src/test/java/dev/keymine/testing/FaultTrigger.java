@@ -1,6 +1,6 @@
 package dev.keymine.testing;
 
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.testing.FaultyNetwork.Interceptor;
 import dev.keymine.testing.FaultyNetwork.Message;
@@ -46,7 +46,7 @@ final class FaultTrigger implements Interceptor {
 
   @Override
   public Object interceptMessage(Message message) {
-    if (message.request() instanceof SendRows send) {
+    if (message.request() instanceof PackRows send) {
       lastStream = send.streams().getFirst();
     }
     boolean matches =

@@ -9,7 +9,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.reference.Item;
@@ -179,11 +179,11 @@ class FrequentTuplesPropertyTest {
     network.setInterceptor(message -> {
       Object reply = network.deliverMessage(message);
       Object request =
-          message.request() instanceof RowRequests.SendScopedRows scoped
+          message.request() instanceof RowRequests.PackScopedRows scoped
               ? scoped.request()
               : message.request();
       if (fault != Fault.NONE
-          && request instanceof SendRows send
+          && request instanceof PackRows send
           && send.streams().getFirst().frequentTuples() != null
           && requestCount.getAndIncrement() == faultIndex) {
         throw fault == Fault.LOST_RECEIPT

@@ -48,10 +48,10 @@ class JoinPropertyTest {
         });
     for (String name :
         List.of(
-            "later_waves",
+            "later_tasks",
             "later_orphan_pages",
             "orphan_batches",
-            "relayed_waves",
+            "relayed_shuffles",
             "backups_started")) {
       assertThat(maxCounts.get(name)).as(name).isGreaterThan(1);
     }

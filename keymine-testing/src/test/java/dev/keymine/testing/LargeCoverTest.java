@@ -38,7 +38,6 @@ class LargeCoverTest {
           .setWitnessRowCount(8)
           .setShuffleMode(SearchConfig.ShuffleMode.WIDE)
           .setCheckpointInterval(Duration.ZERO)
-          .setMaxInlineSetCount(0)
           .setMaxUnpackedSetCount(16)
           .build();
 

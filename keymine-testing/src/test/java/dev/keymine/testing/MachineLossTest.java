@@ -24,7 +24,7 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.rule.driver.RuleJob;
 import dev.keymine.engine.search.DiscoveryJob;
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.rpc.Routing;
@@ -97,7 +97,7 @@ class MachineLossTest {
         if (message.request() instanceof SegmentProtocol.ListSplits(String encodingId)) {
           encodingIds.put(EncodingId.parse(encodingId).snapshotId(), encodingId);
         }
-        if (message.request() instanceof SendRows) {
+        if (message.request() instanceof PackRows) {
           sendMessages.add(message);
         }
         if (readsRows(message)
@@ -215,7 +215,7 @@ class MachineLossTest {
       assertThat(
               scenario.sendMessages.stream()
                   .mapToLong(message ->
-                      Arrays.stream(((SendRows) message.request()).shardIndexes())
+                      Arrays.stream(((PackRows) message.request()).shardIndexes())
                           .mapToLong(layout::countRows)
                           .sum())
                   .max())
@@ -405,7 +405,7 @@ class MachineLossTest {
     AtomicInteger segmentCount = new AtomicInteger();
     scenario.delivery =
         message -> {
-          if (message.request() instanceof RowRequests.SendChangedShards changed) {
+          if (message.request() instanceof RowRequests.PackChangedShards changed) {
             Arrays.stream(changed.request().shardIndexes())
                 .filter(SplitIds::isSegment)
                 .forEach(_ -> segmentCount.incrementAndGet());
@@ -511,7 +511,7 @@ class MachineLossTest {
       AtomicInteger slowSendCount = new AtomicInteger();
       scenario.delivery =
           message -> {
-            if (message.request() instanceof SendRows send
+            if (message.request() instanceof PackRows send
                 && send.shardIndexes()[0] == VICTIM_INDEX) {
               slowSendCount.incrementAndGet();
               Futures.sleep(Duration.ofMillis(600));

@@ -82,7 +82,6 @@ final class NearMissTable {
         .setSampleRowCount(16)
         .setMaxWaveBytes(maxWaveBytes)
         .setShuffleMode(mode)
-        .setCheckpointInterval(Duration.ZERO)
-        .setMaxInlineSetCount(0);
+        .setCheckpointInterval(Duration.ZERO);
   }
 }

@@ -211,7 +211,7 @@ class NextNightPropertyTest {
           });
       case CUT_LINKS ->
           network.setInterceptor(message -> {
-            if (message.isRemote() && message.request() instanceof RowRequests.SendChangedShards) {
+            if (message.isRemote() && message.request() instanceof RowRequests.PackChangedShards) {
               throw FaultyNetwork.createFailure(message);
             }
             return network.deliverMessage(message);
@@ -220,7 +220,7 @@ class NextNightPropertyTest {
           network.setInterceptor(message -> {
             boolean isCheck =
                 message.request() instanceof KeyRequests.ListKeys
-                    || message.request() instanceof RowRequests.SendScopedRows;
+                    || message.request() instanceof RowRequests.PackScopedRows;
             if (isCheck && faultIndexes.contains(messageCount.getAndIncrement())) {
               throw new KeymineException(
                   ErrorCode.STALE_EPOCH, "Injected replacement of the driver");

@@ -45,9 +45,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class OversizedSearchTest {
   /** The number of agree sets of one word that fit {@link #SMALL_DRIVER}. */
-  private static final int MAX_SET_COUNT = 485;
+  private static final int MAX_SET_COUNT = 400;
 
-  private static final Resources SMALL_DRIVER = new Resources(64 << 20, Long.MAX_VALUE, 19_400);
+  private static final Resources SMALL_DRIVER = new Resources(64 << 20, Long.MAX_VALUE, 16_000);
   private static final SearchConfig CONFIG =
       NearMissTable.createConfigBuilder(SearchConfig.ShuffleMode.CHEAPEST, 512).build();
 

@@ -19,8 +19,8 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
-import dev.keymine.engine.shuffle.protocol.PushBlock;
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
+import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.kernel.region.RoundLimits;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Routing;
@@ -58,13 +58,13 @@ class RewrittenFilesTest {
           BaselineRequests.ReadPages.class,
           BaselineRequests.WritePages.class,
           SegmentProtocol.ListSplits.class,
-          RowRequests.SendChangedShards.class,
-          PushBlock.class,
+          RowRequests.PackChangedShards.class,
+          PullSlice.class,
           RowRequests.MatchRows.class,
           KeyRequests.FindMaxOldCodes.class,
           KeyRequests.ListKeys.class,
           SortFingerprints.class,
-          RowRequests.SendScopedRows.class,
+          RowRequests.PackScopedRows.class,
           ValidateRows.class,
           LogProtocol.Append.class,
           WitnessRequests.InheritWitnesses.class,
@@ -153,27 +153,27 @@ class RewrittenFilesTest {
       FaultyNetwork network = nights.cluster.network;
       AtomicBoolean injected = new AtomicBoolean();
       network.setInterceptor(message -> {
-        if (!(message.request() instanceof RowRequests.SendChangedShards changed)
+        if (!(message.request() instanceof RowRequests.PackChangedShards changed)
             || Arrays.stream(changed.request().shardIndexes()).anyMatch(id -> id < 0)) {
           return network.deliverMessage(message);
         }
         injected.set(true);
-        SendRows send = changed.request();
-        SendRows unflagged =
-            new SendRows(
+        PackRows send = changed.request();
+        PackRows unflagged =
+            new PackRows(
                 send.tag(),
-                send.exchangeId(),
+                send.stageId(),
+                send.openIds(),
                 send.encodingId(),
                 Arrays.stream(send.shardIndexes()).map(id -> ~id).toArray(),
                 send.streams(),
-                send.reducerByBucket(),
-                send.reducerIds(),
-                send.relays());
+                send.rangeByBucket(),
+                send.rangeCount());
         return network.deliverMessage(
             new FaultyNetwork.Message(
                 message.sourceId(),
                 message.targetId(),
-                new RowRequests.SendChangedShards(changed.tag(), unflagged, send.encodingId())));
+                new RowRequests.PackChangedShards(changed.tag(), unflagged, send.encodingId())));
       });
       JobStatistics statistics;
       // The fault needs a sender that has the added file and no removed one.

@@ -58,7 +58,7 @@ class RulePropertyTest {
             "conflict_counts",
             "heavy_counts",
             "approximate_steps",
-            "later_waves",
+            "later_tasks",
             "later_group_parts",
             "later_row_pages",
             "keep_by");

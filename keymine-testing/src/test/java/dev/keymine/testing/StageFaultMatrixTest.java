@@ -43,17 +43,17 @@ class StageFaultMatrixTest {
   private static final int MAX_JOB_COUNT = 12;
 
   private static final Pattern SEARCH_REQUEST =
-      Pattern.compile("engine\\.(cover|discovery|result|shuffle|validation)\\.|SegmentProtocol");
+      Pattern.compile("engine\\.(cover|result|search|shuffle)\\.|SegmentProtocol");
 
   /**
    * Requests that these jobs never send to a peer before a fault: those of rule jobs, of wide
-   * tables, of recovery, of waves of half a second, and to the driver's own worker. {@link
-   * StaleRoundTest} injects the faults of {@code StopRounds}, which needs a round of half a second.
+   * tables, of recovery, of rounds of half a second, and to the driver's own worker. {@link
+   * StaleRoundTest} injects the faults of {@code SyncSets}.
    */
   private static final Pattern EXEMPT_REQUEST =
       Pattern.compile(
           "CountRemovals|FindGroupRows|FindWitnesses|ListCopiedEncodings"
-              + "|ReadReduceTime|StopRounds|RetainRows");
+              + "|PublishSets|SyncSets|RetainRows");
 
   private static final List<Site> SITES = new ArrayList<>();
 
@@ -63,7 +63,7 @@ class StageFaultMatrixTest {
   private enum Workload {
     LARGE_TABLE(Map.of("bands", 2L, "compacted_ranges", 1L, "result_regions", 2L)),
     HEAVY_VALUES(Map.of("heavy_splits", 1L)),
-    LONG_JOB(Map.of("copied_segments", 1L, "later_waves", 1L)),
+    LONG_JOB(Map.of("copied_segments", 1L, "later_tasks", 1L)),
     NEAR_RULE(Map.of("deviant_rows", 1L, "projected_routes", 1L)),
     HEAVY_CONSTANTS(Map.of("constant_heavy_parts", 1L));
 

@@ -13,16 +13,16 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.search.region.driver.RegionScheduler;
 import dev.keymine.engine.search.region.driver.RegionSearch;
-import dev.keymine.engine.search.region.protocol.StopRounds;
+import dev.keymine.engine.search.region.protocol.SetReports;
+import dev.keymine.engine.search.region.protocol.SyncSets;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.search.state.SearchSpace;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.engine.shuffle.worker.LeaseKey;
 import dev.keymine.kernel.region.PairRegion;
-import dev.keymine.kernel.region.RoundResult;
 import dev.keymine.lattice.ColumnSet;
-import dev.keymine.testing.FaultyNetwork.Message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,6 +50,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.SAME_THREAD)
 class StaleRoundTest {
   private static final int WORKER_COUNT = 2;
+  private static final int MAX_LOST_REPLY_COUNT = 6;
   private static final int FLAG_COUNT = 100;
   private static final int COLUMN_COUNT = FLAG_COUNT + 2;
   private static final int ROW_COUNT = 30_000;
@@ -63,8 +64,8 @@ class StaleRoundTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   @Timeout(120)
-  void repeatsARoundOnceOtherLanesHaveRefutedItsCandidates(
-      boolean losesFirstStop, @TempDir Path root) throws IOException {
+  void endsARoundOnceOtherPivotsHaveRefutedItsCandidates(boolean losesFirstSync, @TempDir Path root)
+      throws IOException {
     try (FaultyCluster cluster =
         new FaultyCluster(
             root,
@@ -73,20 +74,21 @@ class StaleRoundTest {
       cluster.writeShards(createTable(), 1);
       CompletableFuture<Boolean> secondPivotStarted = new CompletableFuture<>();
       RegionJob job = new RegionJob();
-      Set<String> stoppedIds = ConcurrentHashMap.newKeySet();
+      Set<String> syncedIds = ConcurrentHashMap.newKeySet();
       // The second task is selected before the first pivot ends, and is searched after that.
       cluster.network.setInterceptor(message -> {
         if (message.request() instanceof ValidateRows request) {
-          if (request.task() != null && request.task().route().contains(FIRST_PIVOT)) {
+          if (request.input().key().columnIndexes()[0] == FIRST_PIVOT - 1) {
             Futures.await(secondPivotStarted.copy());
           } else {
             secondPivotStarted.complete(true);
             Futures.await(job.firstPivotFinished.copy());
           }
         }
-        if (message.request() instanceof StopRounds
-            && stoppedIds.add(message.targetId())
-            && losesFirstStop) {
+        if (message.request() instanceof SyncSets sync
+            && sync.position().segmentCount() > 1
+            && syncedIds.add(message.targetId())
+            && losesFirstSync) {
           throw FaultyNetwork.createFailure(message);
         }
         return cluster.network.deliverMessage(message);
@@ -108,7 +110,7 @@ class StaleRoundTest {
               SearchConfig.DEFAULT,
               job);
 
-      assertThat(stoppedIds).as("the targets of StopRounds").isNotEmpty();
+      assertThat(syncedIds).as("the targets of SyncSets").isNotEmpty();
       ColumnSet columns = state.universe.without(0);
       for (int bit : columns.toArray()) {
         assertThat(state.cover.findUnrefuted(columns.without(bit)).toArray())
@@ -118,10 +120,13 @@ class StaleRoundTest {
     }
   }
 
-  /** A late or repeated {@link StopRounds} can stop any round, also one that is not stale. */
+  /**
+   * A round prunes by the sets of its reducer's earlier rounds. If only a lost reply had those, the
+   * repeated task would not find them again.
+   */
   @Test
-  void matchesReferenceIfRandomRoundsAreStopped(@TempDir Path root) {
-    AtomicInteger stoppedCount = new AtomicInteger();
+  void matchesReferenceIfRepliesWithSetsAreLost(@TempDir Path root) {
+    AtomicInteger lostCount = new AtomicInteger();
     SeedRunner.checkSeeds(
         60,
         root,
@@ -132,19 +137,27 @@ class StaleRoundTest {
               new FaultyCluster(directory, WORKER_COUNT, FaultyCluster.Resources.DEFAULT)) {
             cluster.writeShards(table, 1);
             Random faultRandom = new Random(random.nextLong());
+            AtomicInteger remainingCount = new AtomicInteger(MAX_LOST_REPLY_COUNT);
             cluster.network.setInterceptor(message -> {
-              if (!(message.request() instanceof ValidateRows request)
-                  || request.task() == null
-                  || faultRandom.nextBoolean()) {
-                return cluster.network.deliverMessage(message);
+              Object reply = cluster.network.deliverMessage(message);
+              Object reports = reply instanceof ValidateRows.Reply round ? round.reports() : reply;
+              if (reports instanceof SetReports sets
+                  && !sets.reports().isEmpty()
+                  && cluster.getPhase().equals("search")
+                  && faultRandom.nextInt(3) == 0
+                  && remainingCount.getAndDecrement() > 0) {
+                lostCount.incrementAndGet();
+                if (faultRandom.nextInt(4) == 0) {
+                  // The only holder of these sets loses them, too.
+                  cluster
+                      .getContext(message.targetId())
+                      .jobs()
+                      .releaseIf(FaultyCluster.createTag("job", 1), LeaseKey.class::isInstance);
+                }
+                throw FaultyNetwork.createFailure(message).attributeToPeer(message.targetId());
               }
-              StopRounds stop = new StopRounds(request.tag(), request.task().region());
-              RoundResult reply = deliverWithStops(cluster.network, message, stop);
-              // No round of these tables reaches the default witness budget.
-              stoppedCount.addAndGet(reply.isFinished() ? 0 : 1);
               return reply;
             });
-
             JobOutcome outcome =
                 cluster.runJob(
                     DRIVER_ID,
@@ -154,27 +167,16 @@ class StaleRoundTest {
                     SearchConfig.builder()
                         .setSampleRowCount(16)
                         .setShuffleMode(SearchConfig.ShuffleMode.WIDE)
+                        .setMaxWaveBytes(random.nextBoolean() ? 2048 : 1 << 20)
+                        .setStragglerMargin(
+                            random.nextBoolean() ? Duration.ZERO : Duration.ofDays(1))
                         .build());
-
             assertThat(outcome.partialReason()).isNull();
             assertThat(EngineScenario.listItems(outcome.result()))
                 .isEqualTo(NearMissTable.listExpectedItems(table));
           }
         });
-    assertThat(stoppedCount).hasValueGreaterThan(SeedRunner.usesDefaultSeeds() ? 0 : -1);
-  }
-
-  /** Repeats {@code stop} until the round of {@code message} has ended. */
-  private static RoundResult deliverWithStops(
-      FaultyNetwork network, Message message, StopRounds stop) {
-    CompletableFuture<Object> reply =
-        CompletableFuture.supplyAsync(
-            () -> network.deliverMessage(message), Thread::startVirtualThread);
-    while (!reply.isDone()) {
-      var _ = network.deliverMessage(new Message(message.sourceId(), message.targetId(), stop));
-      Futures.sleep(Duration.ofNanos(50_000));
-    }
-    return (RoundResult) Futures.await(reply);
+    assertThat(lostCount).hasValueGreaterThan(SeedRunner.usesDefaultSeeds() ? 60 : -1);
   }
 
   /** Searches the regions at once. A whole job would find the close pairs with its probes. */

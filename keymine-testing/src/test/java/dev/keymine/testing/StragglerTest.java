@@ -7,13 +7,20 @@ import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
+import dev.keymine.engine.shuffle.protocol.LoadTask;
+import dev.keymine.kernel.region.RoundResult;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,28 +40,38 @@ class StragglerTest {
       NearMissTable.create(new SplittableRandom(1), VICTIM_INDEX, "id-");
 
   @Test
-  void movesAReducerThatIsLostInALongRoundWithoutRepeatingTheWave() throws IOException {
+  void repeatsOnlyTheUnfinishedTasksOfALostReducer() throws IOException {
     try (FaultyCluster cluster = new FaultyCluster(directory, 3, FaultyCluster.Resources.DEFAULT)) {
       cluster.writeShards(table, 2);
       Snapshot snapshot = cluster.createSnapshot("snapshot");
       SearchConfig config =
-          NearMissTable.createConfigBuilder(SearchConfig.ShuffleMode.WIDE, 1 << 20)
-              .setStragglerMargin(Duration.ofMillis(200))
+          NearMissTable.createConfigBuilder(SearchConfig.ShuffleMode.WIDE, 2048)
+              .setStragglerMargin(Duration.ofDays(1))
               .build();
-      AtomicLong slowExchangeId = new AtomicLong();
+      // The stage and the first range of each loaded task, and of each that a reducer has finished.
+      Map<Long, List<Long>> rangesByTask = new ConcurrentHashMap<>();
+      Queue<List<Long>> finishedRanges = new ConcurrentLinkedQueue<>();
+      AtomicBoolean lost = new AtomicBoolean();
       cluster.network.setInterceptor(message -> {
-        if (message.request() instanceof ValidateRows request
-            && cluster.getPhase().equals("search")
-            && request.recordCount() > 50) {
-          long exchangeId = request.input().exchangeId();
-          if (slowExchangeId.updateAndGet(id -> id == 0 ? exchangeId : id) == exchangeId) {
-            // The others are slower, so that the victim is not raced as a straggler.
-            boolean isVictim = message.targetId().equals(VICTIM_ID);
-            Futures.sleep(Duration.ofMillis(isVictim ? 300 : 1500));
-            cluster.network.disconnect(VICTIM_ID);
-          }
+        if (message.request() instanceof LoadTask load) {
+          rangesByTask.put(load.taskId(), List.of(load.stageId(), (long) load.startRange()));
         }
-        return cluster.network.deliverMessage(message);
+        if (!(message.request() instanceof ValidateRows request)
+            || !cluster.getPhase().equals("search")) {
+          return cluster.network.deliverMessage(message);
+        }
+        if (message.targetId().equals(VICTIM_ID) && finishedRanges.size() >= 2) {
+          lost.set(true);
+          cluster.network.disconnect(VICTIM_ID);
+          throw FaultyNetwork.createFailure(message);
+        }
+        Object reply = cluster.network.deliverMessage(message);
+        if (!message.targetId().equals(VICTIM_ID)
+            && request.input().streamIndex() == 0
+            && RoundResult.areAllFinished(((ValidateRows.Reply) reply).finished())) {
+          finishedRanges.add(rangesByTask.get(request.input().taskId()));
+        }
+        return reply;
       });
 
       JobOutcome outcome =
@@ -62,13 +79,14 @@ class StragglerTest {
 
       assertThat(EngineScenario.listItems(outcome.result()))
           .isEqualTo(NearMissTable.listExpectedItems(table));
-      assertThat(outcome.statistics().counters()).containsKey("reducer_failovers");
+      assertThat(lost).isTrue();
+      assertThat(finishedRanges).doesNotHaveDuplicates();
     }
   }
 
   @ParameterizedTest
   @EnumSource(names = {"NARROW_CHECK", "VALIDATION", "NARROW_SEND", "SUSPECT_SEND", "WIDE_SEND"})
-  void aBackupReplacesTheRequestWithoutRepeatingTheWave(FaultPoint point) throws IOException {
+  void aBackupReplacesTheRequestWithoutARetry(FaultPoint point) throws IOException {
     try (FaultyCluster cluster = new FaultyCluster(directory, 3, FaultyCluster.Resources.DEFAULT)) {
       cluster.writeShards(table, 2);
       Snapshot snapshot = cluster.createSnapshot("snapshot");

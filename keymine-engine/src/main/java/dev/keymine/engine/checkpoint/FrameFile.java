@@ -77,7 +77,7 @@ final class FrameFile implements Closeable {
 
   private static int computeChecksum(ByteBuffer header, byte[] content) {
     CRC32C checksum = new CRC32C();
-    checksum.update(header.array(), 0, CHECKSUM_OFFSET);
+    checksum.update(header.slice(0, CHECKSUM_OFFSET));
     checksum.update(content);
     return (int) checksum.getValue();
   }

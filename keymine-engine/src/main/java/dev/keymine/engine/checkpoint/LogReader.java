@@ -42,8 +42,8 @@ public final class LogReader {
           .client
           .queryAllWorkers(new ReadCommit(session.tag))
           .forEach((workerId, reply) -> {
-            if (reply.commit() instanceof Commit commit
-                && Version.haveSameSources(commit.version(), Version.CURRENT)) {
+            Commit commit = reply.commit();
+            if (commit != null && Version.haveSameSources(commit.version(), Version.CURRENT)) {
               readers.add(new LogReader(session, workerId, commit));
             }
           });

@@ -61,7 +61,8 @@ public final class LogWriter implements AutoCloseable {
       return;
     }
     long[] entryIds = entries.stream().mapToLong(LazyEntry::entryId).toArray();
-    Commit previous = latest instanceof CopyWriter.Checkpoint last ? last.commit() : null;
+    CopyWriter.Checkpoint last = latest;
+    Commit previous = last == null ? null : last.commit();
     if (previous == null || !Arrays.equals(previous.entryIds(), entryIds)) {
       long sequenceNumber = previous == null ? 0 : previous.sequenceNumber() + 1;
       long epoch = session.tag.epoch();

@@ -22,6 +22,12 @@ public final class FailureClassifier {
     };
   }
 
+  /** Returns whether a driver repeats an attempt that has failed with {@code exception}. */
+  public static boolean isRetried(KeymineException exception) {
+    RecoveryAction action = classifyFailure(exception.getFailure());
+    return action != RecoveryAction.RESTART_TASK && action != RecoveryAction.FAIL_JOB;
+  }
+
   /** Returns whether the called worker itself did not answer. */
   public static boolean isUnresponsive(KeymineException exception) {
     return exception.getCode() == ErrorCode.UNAVAILABLE && exception.getFailure().peerId() == null;

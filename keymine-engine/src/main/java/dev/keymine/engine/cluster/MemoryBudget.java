@@ -26,8 +26,17 @@ public record MemoryBudget(long totalBytes) {
     SAVED_DICTIONARY_INDEX(16),
     /** Of the heap: the metadata of copied segments. */
     SEGMENT_INDEX(16),
-    /** The threads of one sender, unless the fewest exceed it. */
-    SEND_BUFFERS(12),
+    /** The threads that pack one output, unless the fewest exceed it. */
+    PACK_BUFFERS(12),
+
+    /** The outputs of all stages that are not on disk. */
+    STAGE_OUTPUTS(3),
+
+    /** One page of a slice. A holder answers many reducers at once. */
+    SLICE_PAGE(512),
+
+    /** The records of one job's tasks, unless a single one exceeds it. */
+    TASK_RECORDS(4),
     /** The threads that sort fingerprints. */
     SORT_BUFFERS(32),
     /** The conflicting keys of one batch of checks, on the driver. */
@@ -38,9 +47,9 @@ public record MemoryBudget(long totalBytes) {
     WITNESS_ROWS(4),
     /** The agree sets that a reducer reports in one round. */
     REPORTED_SETS(4),
-    /** A range of the cover that is compacted beside waves. */
+    /** A range of the cover that is compacted beside tasks. */
     COMPACTION_DURING_SEARCH(16),
-    /** The same, without waves. */
+    /** The same, without tasks. */
     FINAL_COMPACTION(4),
     /** A reply with pages of a baseline. */
     BASELINE_REPLY(256),
@@ -55,8 +64,8 @@ public record MemoryBudget(long totalBytes) {
     /** The orphan values that a holder looks for in one pass over its files. */
     ORPHAN_TABLE(8),
     /**
-     * The sum, the replies of a wave, or a reducer's counters. One worker can have all three, and
-     * the wave's records.
+     * The sum, the replies in flight, or a reducer's counters. One worker can have all three, and a
+     * task's records.
      */
     OVERLAP_COUNTS(4),
     /** Of the heap: the inclusions that a search for foreign keys has found. */

@@ -51,19 +51,6 @@ public final class WorkerClient implements Transport {
     }
   }
 
-  /** Calls a worker that sends on to reducers, and excludes the one that it cannot reach. */
-  public <R> R callForwardingWorker(String workerId, Request<R> request) {
-    try {
-      return call(workerId, request);
-    } catch (KeymineException e) {
-      String peerId = e.getFailure().peerId();
-      if (peerId != null) {
-        workers.excludeReducer(peerId);
-      }
-      throw e;
-    }
-  }
-
   /**
    * Sends each worker its request, and returns the replies in order. Any failure fails the call.
    */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * rows that it has, but gets no new work. Thread-safe.
  */
 public final class WorkerRegistry {
-  /** How long a worker gets no waves after another worker has failed to reach it. */
+  /** How long a worker is no reducer after a failure on one of its links. */
   private static final Duration REDUCER_EXCLUSION = Duration.ofSeconds(30);
 
   private final @Nullable WorkerCapacity localWorker;

@@ -60,16 +60,16 @@ public final class CoverReader {
     return (long) SELECTION_FACTOR * session.config.maxUnpackedSetCount();
   }
 
-  /** As {@link #selectPackedSets}, but word-major. */
-  public long[][] selectSets(PairRegion region, long maxOwnCount) {
-    NegativeCover.Contents contents = cover.getContents();
-    if (contents.runs().isEmpty()) {
-      long[][] sets = BranchPlanner.selectSets(session.context.kernels(), contents.list(), region);
-      if (sets[0].length <= smallCount) {
-        return sets;
-      }
-    }
-    return selectPackedSets(region, maxOwnCount).unpackSets(session.compute);
+  /** As {@link #selectPackedSets}, from {@code added} sets instead of the whole cover. */
+  public PackedSets selectAddedSets(PairRegion region, PackedSets added) {
+    RegionSelector selector = new RegionSelector(region, session.compute);
+    ColumnSet columns = region.path().union(region.allowed());
+    long maxCount = Math.max(added.countSets() / INHERITED_DIVISOR, 2L * smallCount);
+    return PackedSets.concatenate(
+        added.wordCount(),
+        List.of(
+            selector.selectOwn(added, columns, Long.MAX_VALUE),
+            selector.selectInherited(added, columns, maxCount)));
   }
 
   /**

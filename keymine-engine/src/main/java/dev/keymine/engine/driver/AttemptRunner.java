@@ -120,12 +120,6 @@ public final class AttemptRunner {
             .noneMatch(location -> location.path().startsWith(Upload.PATH_PREFIX));
   }
 
-  /** Moves the rows of lost workers to other senders, or throws; it does not retry. */
-  public void reassignLostSplits() {
-    located = false;
-    Futures.runWithPermits(locationPermit, 1, this::locateSplits);
-  }
-
   /** As {@link #retryAttempt}, for an attempt that reads no shard, and so waits for none. */
   public void retryWithoutShards(Runnable attempt) {
     runWithBackoff(

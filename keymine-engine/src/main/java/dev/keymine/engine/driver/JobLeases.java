@@ -19,25 +19,25 @@ public final class JobLeases {
   private final WorkerClient client;
 
   @GuardedBy("this")
-  private final Set<Long> openWaveIds = new HashSet<>();
+  private final Set<Long> openLeaseIds = new HashSet<>();
 
   @GuardedBy("this")
-  private long lastWaveId;
+  private long lastLeaseId;
 
-  /** Keeps the records of one wave on its workers until it is closed. Thread-safe. */
-  public final class WaveLease implements AutoCloseable {
-    /** Higher than the id of every earlier wave of this driver. */
-    public final long waveId;
+  /** Keeps the state of one stage, task or wave on its workers until it is closed. Thread-safe. */
+  public final class Lease implements AutoCloseable {
+    /** Higher than the id of every earlier lease of this driver. */
+    public final long id;
 
-    /** The waves that were open with this one. Workers release all other earlier ones. */
+    /** The leases that were open with this one. Workers release all other earlier ones. */
     public final long[] openIds;
 
     private final Request<?> release;
     private final Set<String> workerIds = ConcurrentHashMap.newKeySet();
     private final PeriodicTask renewal = startRenewing(workerIds);
 
-    private WaveLease(long waveId, long[] openIds, Request<?> release) {
-      this.waveId = waveId;
+    private Lease(long id, long[] openIds, Request<?> release) {
+      this.id = id;
       this.openIds = openIds;
       this.release = release;
     }
@@ -49,7 +49,7 @@ public final class JobLeases {
     @Override
     public void close() {
       synchronized (JobLeases.this) {
-        openWaveIds.remove(waveId);
+        openLeaseIds.remove(id);
       }
       renewal.close();
       workerIds.forEach(workerId -> client.notifyWorker(workerId, release));
@@ -61,11 +61,11 @@ public final class JobLeases {
     this.client = client;
   }
 
-  /** Opens a wave. {@code createRelease} returns the request that releases a wave id. */
-  public synchronized WaveLease openWave(LongFunction<Request<?>> createRelease) {
-    openWaveIds.add(++lastWaveId);
-    long[] openIds = openWaveIds.stream().mapToLong(Long::longValue).toArray();
-    return new WaveLease(lastWaveId, openIds, createRelease.apply(lastWaveId));
+  /** Opens a lease. {@code createRelease} returns the request that releases a lease id. */
+  public synchronized Lease openLease(LongFunction<Request<?>> createRelease) {
+    openLeaseIds.add(++lastLeaseId);
+    long[] openIds = openLeaseIds.stream().mapToLong(Long::longValue).toArray();
+    return new Lease(lastLeaseId, openIds, createRelease.apply(lastLeaseId));
   }
 
   /** Renews the job's lease on {@code workerIds} until the returned task is closed. */

@@ -5,8 +5,8 @@ import java.util.function.Supplier;
 /** Writes a driver's log lines, each with the job's id. */
 public final class JobLog {
   /**
-   * Logs the timeline of the waves, which shows where a slow job waits. It is off because a job has
-   * hundreds of waves. journal/overlapping-waves.md has examples.
+   * Logs the timeline of the shuffles, which shows where a slow job waits. It is off because a job
+   * has hundreds of them. journal/overlapping-waves.md has examples.
    */
   private static final boolean TRACING = Boolean.getBoolean("keymine.trace");
 

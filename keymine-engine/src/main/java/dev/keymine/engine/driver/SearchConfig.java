@@ -14,14 +14,13 @@ import java.util.function.LongSupplier;
  * @param witnessBudget the number of new agree sets at which a round of the search stops
  * @param witnessPlanningWorkLimit the words of agree sets that a reducer's plans may scan for the
  *     optional witnesses of one check of level 0 or 1
- * @param maxWaveBytes the most record bytes that a reducer holds for one wave
+ * @param maxWaveBytes the most record bytes of a wave, or of a task of several ranges
  * @param minHeavyRowCount a value with fewer rows is never heavy
  * @param maxConflictCount the most conflicting fingerprints of a narrow shuffle that are all
  *     followed up
  * @param minPilotBytes a shuffle of this size tries a small wave first
  * @param shortJobWorkPerThread a search of more work for each thread also searches bounded passes
  *     of low levels
- * @param maxInlineSetCount the most copies of agree sets that the driver itself sends in one round
  * @param maxUnpackedSetCount a cover with more agree sets packs them, and workers compact them
  * @param stragglerMargin how much longer than three median tasks a task may take before it is raced
  * @param forcesNewRowChecks whether old rows are skipped and filtered whatever that costs; for
@@ -44,7 +43,6 @@ public record SearchConfig(
     RoundLimits validation,
     Duration checkpointInterval,
     long shortJobWorkPerThread,
-    int maxInlineSetCount,
     int maxUnpackedSetCount,
     Duration stragglerMargin,
     boolean forcesNewRowChecks,
@@ -64,7 +62,6 @@ public record SearchConfig(
               .setShuffleMode(ShuffleMode.WIDE)
               .setCheckpointInterval(Duration.ofMillis(200))
               .setShortJobWorkPerThread(20_000)
-              .setMaxInlineSetCount(16)
               .setMaxUnpackedSetCount(256)
               .setForcesNewRowChecks(true)
               .setBaselinePageSetCount(128)
@@ -104,7 +101,7 @@ public record SearchConfig(
     private RoundLimits validation = RoundLimits.DEFAULT;
     private Duration checkpointInterval = Duration.ofSeconds(1);
     private long shortJobWorkPerThread = 1_000_000_000L;
-    private int maxInlineSetCount = 1 << 16;
+
     private int maxUnpackedSetCount = 1 << 19;
     private Duration stragglerMargin = Duration.ofSeconds(3);
 
@@ -184,11 +181,6 @@ public record SearchConfig(
       return this;
     }
 
-    public Builder setMaxInlineSetCount(int maxInlineSetCount) {
-      this.maxInlineSetCount = maxInlineSetCount;
-      return this;
-    }
-
     public Builder setMaxUnpackedSetCount(int maxUnpackedSetCount) {
       this.maxUnpackedSetCount = maxUnpackedSetCount;
       return this;
@@ -230,7 +222,6 @@ public record SearchConfig(
           validation,
           checkpointInterval,
           shortJobWorkPerThread,
-          maxInlineSetCount,
           maxUnpackedSetCount,
           stragglerMargin,
           forcesNewRowChecks,

@@ -19,16 +19,14 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * Runs one stage of a push, pull or broadcast exchange: similar tasks on many workers, of which
- * stragglers are raced against backups. A failure fails the stage, unless a method says otherwise.
- * Thread-safe.
+ * Runs one stage of similar tasks on many workers, of which stragglers are raced against backups. A
+ * failure fails the stage, unless a method says otherwise. Thread-safe.
  */
 public final class StageRunner {
-  public final SendQueue sendQueue = new SendQueue();
+
   private final JobContext job;
   private final WorkerRegistry workers;
   private final WorkerClient client;
@@ -57,17 +55,12 @@ public final class StageRunner {
    * snapshot's rows.
    */
   public <R extends ScanReceipt> void scanTable(
-      Map<String, int[]> splitIdsByWorker,
-      SendQueue.Ticket ticket,
-      BiFunction<String, int[], R> call,
-      Consumer<R> accept) {
+      Map<String, int[]> splitIdsByWorker, BiFunction<String, int[], R> call, Consumer<R> accept) {
+
     LongAdder rowCount = new LongAdder();
     placement.speeds.recordStep(
         runSenders(
-            splitIdsByWorker,
-            ticket,
-            call,
-            accept.andThen(receipt -> rowCount.add(receipt.rowCount()))));
+            splitIdsByWorker, call, accept.andThen(receipt -> rowCount.add(receipt.rowCount()))));
     if (rowCount.sum() != job.rowCount) {
       throw new KeymineException(
           ErrorCode.STATE_LOST,
@@ -92,7 +85,7 @@ public final class StageRunner {
    */
   public <R extends ScanReceipt> List<R> collectReceipts(BiFunction<String, int[], R> call) {
     Queue<R> receipts = new ConcurrentLinkedQueue<>();
-    scanTable(placement.getSplitsByWorker(), SendQueue.Ticket.UNQUEUED, call, receipts::add);
+    scanTable(placement.getSplitsByWorker(), call, receipts::add);
     return List.copyOf(receipts);
   }
 
@@ -106,7 +99,6 @@ public final class StageRunner {
       var _ =
           runSenders(
               placement.getSplitsByWorker(),
-              SendQueue.Ticket.UNQUEUED,
               (workerId, splitIds) ->
                   Map.entry(splitIds[0], client.call(workerId, createRequest.apply(splitIds))),
               reply -> replies.put(reply.getKey(), reply.getValue()));
@@ -118,10 +110,8 @@ public final class StageRunner {
    * Passes results to {@code accept} that together cover each split once, and returns the times.
    */
   private <R> Queue<SenderSpeeds.Measurement> runSenders(
-      Map<String, int[]> splitIdsByWorker,
-      SendQueue.Ticket ticket,
-      BiFunction<String, int[], R> call,
-      Consumer<R> accept) {
+      Map<String, int[]> splitIdsByWorker, BiFunction<String, int[], R> call, Consumer<R> accept) {
+
     StragglerRace race = new StragglerRace(job, splitIdsByWorker.size());
     Queue<SenderSpeeds.Measurement> measurements = new ConcurrentLinkedQueue<>();
     Futures.runForEach(
@@ -130,14 +120,13 @@ public final class StageRunner {
         task -> {
           String senderId = task.getKey();
           int[] splitIds = task.getValue();
-          ticket.awaitAdmission(senderId);
+
           long startNanos = System.nanoTime();
           race.runTask(
-                  /* workFactor= */ 1,
                   () -> List.of(call.apply(senderId, splitIds)),
                   () -> callReplicas(senderId, splitIds, call))
               .forEach(accept);
-          ticket.finishTask(senderId);
+
           measurements.add(
               new SenderSpeeds.Measurement(
                   senderId, placement.countRows(splitIds), System.nanoTime() - startNanos));
@@ -152,15 +141,7 @@ public final class StageRunner {
    */
   public <R> List<TimedReply<R>> runReducers(
       List<String> workerIds, IntFunction<R> call, BiFunction<Integer, String, R> callBackup) {
-    return runReducers(workerIds, call, _ -> 1, callBackup);
-  }
 
-  /** The same, for tasks that should take {@code getWorkFactor} times as long as the median one. */
-  public <R> List<TimedReply<R>> runReducers(
-      List<String> workerIds,
-      IntFunction<R> call,
-      IntToDoubleFunction getWorkFactor,
-      BiFunction<Integer, String, R> callBackup) {
     StragglerRace race = new StragglerRace(job, workerIds.size());
     Queue<String> idleIds = new ConcurrentLinkedQueue<>();
     BiFunction<String, R, R> markIdle =
@@ -175,7 +156,6 @@ public final class StageRunner {
           long startNanos = System.nanoTime();
           R reply =
               race.runTask(
-                  getWorkFactor.applyAsDouble(index),
                   () -> markIdle.apply(workerIds.get(index), call.apply(index)),
                   () -> {
                     String backupId = idleIds.remove();
@@ -187,7 +167,7 @@ public final class StageRunner {
 
   /**
    * Returns the workers of the relay grid, or none if the senders and {@code reducerCount} reducers
-   * connect directly. The grid holds all workers that can reduce, so that later waves reuse its
+   * connect directly. The grid holds all workers that can reduce, so that later shuffles reuse its
    * connections.
    */
   public List<String> planRelays(int reducerCount) {
@@ -197,7 +177,7 @@ public final class StageRunner {
         .usesRelays(peerCount, workers.getMinMemoryBudget().totalBytes())) {
       return List.of();
     }
-    job.statistics.addCount("relayed_waves", 1);
+    job.statistics.addCount("relayed_shuffles", 1);
     return workers.listReducerIds().stream().sorted().toList();
   }
 

@@ -46,10 +46,8 @@ final class StragglerRace {
   /**
    * Returns the first result of {@code primary} or {@code backup}, after the other has been
    * interrupted and has returned. Only a failure of {@code primary} fails the task.
-   *
-   * @param workFactor how many times as long as the median task it should take
    */
-  <R> R runTask(double workFactor, Supplier<R> primary, Supplier<R> backup) {
+  <R> R runTask(Supplier<R> primary, Supplier<R> backup) {
     if (taskCount == 1) {
       return primary.get();
     }
@@ -62,7 +60,7 @@ final class StragglerRace {
         if (!winner.isDone()) {
           long dueNanos =
               startNanos
-                  + (long) (MEDIAN_FACTOR * workFactor * medianNanos.join())
+                  + MEDIAN_FACTOR * medianNanos.join()
                   + job.config.stragglerMargin().toNanos();
           executor.execute(() -> runBackup(dueNanos, backup, winner));
         }

@@ -32,7 +32,8 @@ public sealed interface CheckpointEntry {
 
   /** Throws {@code STATE_LOST} if {@code content} is corrupt. */
   static CheckpointEntry decodeEntry(byte[] content) {
-    if (Envelope.CODEC.decodeRecord(content) instanceof Envelope envelope) {
+    Envelope envelope = Envelope.CODEC.decodeRecord(content);
+    if (envelope != null) {
       return envelope.entry;
     }
     throw new KeymineException(

@@ -49,6 +49,7 @@ final class CoverEntries {
   }
 
   /** Two immutable lists that share an array have the same sets, up to the size of the shorter. */
+  @SuppressWarnings("ReferenceEquality")
   private void updateList(SetList next) {
     boolean isExtension = next.getWords()[0] == list.getWords()[0] && next.size() >= list.size();
     int startIndex = isExtension ? list.size() : 0;

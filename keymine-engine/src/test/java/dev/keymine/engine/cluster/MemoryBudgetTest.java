@@ -12,8 +12,8 @@ class MemoryBudgetTest {
 
   @Test
   void scalesLimitsWithWorker() {
-    assertThat(MemoryBudget.of(SMALL).getBytes(MemoryBudget.Use.SEND_BUFFERS)).isEqualTo(100);
-    assertThat(MemoryBudget.of(LARGE).getBytes(MemoryBudget.Use.SEND_BUFFERS)).isEqualTo(1000);
+    assertThat(MemoryBudget.of(SMALL).getBytes(MemoryBudget.Use.PACK_BUFFERS)).isEqualTo(100);
+    assertThat(MemoryBudget.of(LARGE).getBytes(MemoryBudget.Use.PACK_BUFFERS)).isEqualTo(1000);
   }
 
   @Test

@@ -3,9 +3,10 @@ package dev.keymine.engine.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.InMemoryTransport;
-import dev.keymine.rpc.Relay;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.RequestRouter;
 import java.util.List;
@@ -20,14 +21,14 @@ class WorkerClientTest {
   private final WorkerClient client = new WorkerClient(transport, workers, 4);
 
   @Test
-  void excludesPeerButNotItsReporter() {
-    addSender(_ -> new Relay(transport).forwardAll(List.of("reducer"), List.of(new Forward())));
+  void keepsWorkerThatReportsAnUnreachablePeer() {
+    addSender(_ -> {
+      throw new KeymineException(ErrorCode.UNAVAILABLE, "no route").attributeToPeer("reducer");
+    });
 
-    assertThatThrownBy(() -> client.callForwardingWorker("sender", new Forward()))
-        .hasMessageContaining("reducer");
+    assertThatThrownBy(() -> client.call("sender", new Forward())).hasMessage("no route");
 
     assertThat(workers.listReachableIds()).containsExactly("sender", "reducer");
-    assertThat(workers.listReducerIds()).containsExactly("sender");
   }
 
   @Test

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a {@link CandidateRound} checks. All reducers of a wave get the same task.
+ * What a {@link CandidateRound} checks. All reducers of a shuffle get the same task.
  *
  * @param candidates each LHS contains {@code route}, and has only sent columns
  * @param route the columns of the stream's key

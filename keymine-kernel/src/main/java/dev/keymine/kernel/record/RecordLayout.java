@@ -87,7 +87,7 @@ public record RecordLayout(int[] columnIndexes, int[] offsets) {
     return field;
   }
 
-  /** Returns the bytes by which waves are sized: more than on the wire if padding is large. */
+  /** Returns the bytes by which tasks are sized: more than on the wire if padding is large. */
   public double getPlannedBytes() {
     return Math.max(getByteCount(), (getByteCount() + getWordCount() * Long.BYTES) / MEMORY_FACTOR);
   }

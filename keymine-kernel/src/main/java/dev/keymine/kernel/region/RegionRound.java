@@ -6,9 +6,9 @@ import dev.keymine.common.Compute;
 import dev.keymine.common.Memory;
 import dev.keymine.kernel.record.Witnesses;
 import dev.keymine.lattice.ColumnSet;
-import dev.keymine.lattice.MaximalSetFilter;
 import dev.keymine.lattice.PackedSets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -46,8 +46,7 @@ public final class RegionRound {
   private volatile boolean idleThread;
 
   private RegionRound(
-      KernelSelector kernels,
-      RoundTask task,
+      RegionState region,
       long[][] partitions,
       RoundBudget budget,
       Compute compute,
@@ -55,24 +54,12 @@ public final class RegionRound {
     this.budget = budget;
     tasks = compute.createGroup();
     state =
-        compute.call(() ->
-            new RoundState(
-                kernels,
-                task,
-                partitions,
-                budget,
-                () -> tasks.hasFailed() || stopped.getAsBoolean()));
+        new RoundState(
+            region, partitions, budget, () -> tasks.hasFailed() || stopped.getAsBoolean());
     openWorkCounts = new int[partitions.length];
   }
 
-  /**
-   * Searches the partitions that are not {@code skipped}, within a reservation in {@code memory}.
-   * Each partition ends in one word of padding, and has all records of its values of the route.
-   * Calls share no state, so a caller may pass any subset of a reducer's partitions.
-   *
-   * @param stopped once it is true it stays so, and the round ends without witnesses or finished
-   *     partitions
-   */
+  /** Searches the partitions with a {@link RegionState} of their own. */
   public static RoundResult searchPartitions(
       KernelSelector kernels,
       RoundTask task,
@@ -81,6 +68,27 @@ public final class RegionRound {
       Memory memory,
       Compute pooled,
       BooleanSupplier stopped) {
+    return searchPartitions(
+        RegionState.create(kernels, task, pooled), partitions, skipped, memory, pooled, stopped);
+  }
+
+  /**
+   * Searches the partitions that are not {@code skipped}, within a reservation in {@code memory}.
+   * Each partition ends in one word of padding, and has all records of its values of the route. The
+   * result has the witnesses that {@code region} has not reported yet. Rounds of one {@code region}
+   * must not overlap, and none may follow one that has thrown or left a partition unfinished.
+   *
+   * @param stopped once it is true it stays so, and the round ends without witnesses or finished
+   *     partitions
+   */
+  public static RoundResult searchPartitions(
+      RegionState region,
+      long[][] partitions,
+      boolean[] skipped,
+      Memory memory,
+      Compute pooled,
+      BooleanSupplier stopped) {
+    RoundTask task = region.task;
     int recordWordCount = task.layout().getWordCount();
     long rowCount = 0;
     int maxRowCount = 0;
@@ -92,12 +100,17 @@ public final class RegionRound {
     Compute compute = rowCount <= MAX_SMALL_ROW_COUNT ? new CallerFirstCompute(pooled) : pooled;
     RoundBudget budget =
         RoundBudget.create(
-            task, rowCount, maxRowCount, memory.getCapacityBytes(), compute.getThreadCount());
+            task,
+            region.countSets(),
+            rowCount,
+            maxRowCount,
+            memory.getCapacityBytes(),
+            compute.getThreadCount());
 
     long discardedWorkCount;
     memory.reserve(budget.totalBytes());
     try {
-      RegionRound round = new RegionRound(kernels, task, partitions, budget, compute, stopped);
+      RegionRound round = new RegionRound(region, partitions, budget, compute, stopped);
       int[] newEnds = new int[partitions.length];
       if (task.lostSets() != null) {
         compute.runAll(
@@ -110,7 +123,7 @@ public final class RegionRound {
       }
       round.tasks.submit(() -> round.queuePartitions(skipped, newEnds));
       round.tasks.await();
-      // The witnesses of a stale task are many, and nearly all redundant.
+
       if (stopped.getAsBoolean()) {
         return createEmptyResult(task, skipped);
       }
@@ -124,14 +137,16 @@ public final class RegionRound {
     // The cancelled round may have missed violations of the path, so a second one replaces it.
     RoundResult result =
         searchPartitions(
-            kernels, task.removeExtensions(), partitions, skipped, memory, pooled, stopped);
+            region.kernels, task.removeExtensions(), partitions, skipped, memory, pooled, stopped);
     return new RoundResult(
         result.agreeSets(), skipped, result.witnesses(), discardedWorkCount + result.workCount());
   }
 
   private void queuePartitions(boolean[] skipped, int[] newEnds) {
     GroupSearch search = new GroupSearch(state);
-    PlanNode root = search.checker.addRouteNodes(null);
+    PlanNode root =
+        state.region.root == null ? search.checker.addRouteNodes(null) : state.region.root;
+    state.region.root = root;
     ColumnSet empty = state.task.route().retainBelow(0);
     int shift = state.task.route().isEmpty() ? Long.SIZE : 0;
     synchronized (this) {
@@ -219,7 +234,18 @@ public final class RegionRound {
         new PackedSets(wordCount, List.of()), skipped, new Witnesses.Builder(wordCount).build(), 0);
   }
 
-  private synchronized RoundResult createResult(boolean[] skipped, Compute compute) {
+  private RoundResult createResult(boolean[] skipped, Compute compute) {
+    state.savePlans();
+    List<PackedSets> reports = new ArrayList<>();
+    state.region.reportWitnesses(compute, reports::add);
+    return new RoundResult(
+        reports.getFirst(),
+        listFinishedPartitions(skipped),
+        state.witnessRows.build(),
+        sumWorkCounts());
+  }
+
+  private synchronized boolean[] listFinishedPartitions(boolean[] skipped) {
     // A cancelled round has dropped pending pairs, which may be of any partition.
     boolean cancelled = state.isCancelled();
     boolean[] finished = new boolean[openWorkCounts.length];
@@ -227,14 +253,7 @@ public final class RegionRound {
       finished[i] = cancelled ? skipped[i] : openWorkCounts[i] == 0;
     }
 
-    return new RoundResult(
-        PackedSets.packSets(
-            MaximalSetFilter.retainMaximal(
-                state.sets.copyWitnesses(), state.task.coverRhs(), compute),
-            compute),
-        finished,
-        state.witnessRows.build(),
-        sumWorkCounts());
+    return finished;
   }
 
   private synchronized long sumWorkCounts() {

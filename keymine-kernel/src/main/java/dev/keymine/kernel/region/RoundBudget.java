@@ -6,7 +6,7 @@ package dev.keymine.kernel.region;
  * @param treeBytes the size at which a {@link PlanTree} is replaced by an empty one
  * @param maxWitnessCount the task's witness budget, or fewer if the threads' copies need that
  * @param maxSharedGroupSize the rows, of all groups together, of which every thread can hold a copy
- * @param totalBytes what the round must reserve, beyond the reservation of its exchange
+ * @param totalBytes what the round must reserve, beyond that of its records
  */
 record RoundBudget(
     RoundLimits limits,
@@ -18,7 +18,7 @@ record RoundBudget(
     long totalBytes) {
   /**
    * The threads of a round get this fraction of the pool, and its lists of rows as much again.
-   * Three rounds must fit beside their waves, which take 60%.
+   * Three rounds must fit beside their records.
    */
   private static final int THREAD_DIVISOR = 24;
 
@@ -66,12 +66,13 @@ record RoundBudget(
 
   static RoundBudget create(
       RoundTask task,
+      long setCount,
       long rowCount,
       int maxPartitionRowCount,
       long poolBytes,
       int availableThreadCount) {
     long setBytes = (long) Long.BYTES * task.agreeSets().length;
-    long coverBytes = setBytes * task.agreeSets()[0].length;
+    long coverBytes = setBytes * setCount;
     long shareBytes = poolBytes / THREAD_DIVISOR;
     RoundLimits limits = task.limits();
     long chunkRowBytes =

@@ -11,12 +11,12 @@ import dev.keymine.lattice.PackedSets;
  */
 public record RoundResult(
     PackedSets agreeSets, boolean[] finished, Witnesses witnesses, long workCount) {
-  public RoundResult removeWitnesses() {
-    return new RoundResult(
-        agreeSets, finished, new Witnesses.Builder(agreeSets.wordCount()).build(), workCount);
-  }
 
   public boolean isFinished() {
+    return areAllFinished(finished);
+  }
+
+  public static boolean areAllFinished(boolean[] finished) {
     for (boolean partitionFinished : finished) {
       if (!partitionFinished) {
         return false;

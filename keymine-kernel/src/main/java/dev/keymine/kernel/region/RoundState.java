@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class RoundState {
 
   private static final int MIN_EXCESS_WITNESS_COUNT = 64;
 
+  final RegionState region;
   final KernelSelector kernels;
   final RoundTask task;
   final long[][] partitions;
@@ -44,6 +46,7 @@ final class RoundState {
   /** By partition, the index of its first row in the round. */
   private final int[] partitionStarts;
 
+  private final AtomicInteger witnessCount = new AtomicInteger();
   private final AtomicLong pendingPairCount = new AtomicLong();
   private final AtomicLong planningWork = new AtomicLong();
   private volatile PlanTree tree;
@@ -58,19 +61,17 @@ final class RoundState {
   private final Set<PlanNode> waitingNodes = new HashSet<>();
 
   RoundState(
-      KernelSelector kernels,
-      RoundTask task,
-      long[][] partitions,
-      RoundBudget budget,
-      BooleanSupplier cancelled) {
-    this.kernels = kernels;
-    this.task = task;
+      RegionState region, long[][] partitions, RoundBudget budget, BooleanSupplier cancelled) {
+    this.region = region;
+    kernels = region.kernels;
+    task = region.task;
     this.partitions = partitions;
     this.budget = budget;
     this.cancelled = cancelled;
-    comparator = new RowComparator(kernels, task);
-    sets = new SetIndex(kernels, task.agreeSets(), task.region().allowed());
-    tree = new PlanTree(comparator.setWordCount, task.agreeSets()[0].length);
+    comparator = region.comparator;
+    sets = region.sets;
+    tree = region.tree;
+    treeWorkCount = region.treeWorkCount;
     witnessRows = new Witnesses.Builder(comparator.setWordCount);
     int[] columnIndexes = task.digestColumnIndexes();
     digestFields =
@@ -132,12 +133,12 @@ final class RoundState {
 
   /** Reports the agree set of a located pair of {@code rows} that refutes something new. */
   void reportWitness(long[] agreeSet, long rows) {
-    if (sets.getWitnessCount()
+    if (witnessCount.getAndIncrement()
         >= HARD_LIMIT_FACTOR * budget.maxWitnessCount() + MIN_EXCESS_WITNESS_COUNT) {
       overflowed = true;
       return;
     }
-    sets.addWitness(agreeSet);
+    region.addWitness(agreeSet);
     if (digestFields != null) {
       witnessRows.addWitness(
           agreeSet,
@@ -147,7 +148,7 @@ final class RoundState {
   }
 
   boolean isWitnessBudgetSpent() {
-    return sets.getWitnessCount() >= budget.maxWitnessCount() || isCancelled();
+    return witnessCount.get() >= budget.maxWitnessCount() || isCancelled();
   }
 
   /** Returns whether pairs must be checked now, and not after the current step. */
@@ -174,7 +175,7 @@ final class RoundState {
   synchronized void countWork(long workCount) {
     kernels.countWork(workCount);
     treeWorkCount += workCount;
-    long setCount = (long) task.agreeSets()[0].length + sets.getWitnessCount();
+    long setCount = region.countSets();
     double newShare = 1 - (double) tree.initialSetCount / setCount;
     boolean replans =
         tree.getByteCount() > budget.treeBytes()
@@ -187,6 +188,12 @@ final class RoundState {
     if (replans || pendingPairCount.get() > budget.maxPendingPairCount()) {
       queueWaitingNodes();
     }
+  }
+
+  /** Leaves the plans to the region's next round. */
+  synchronized void savePlans() {
+    region.tree = tree;
+    region.treeWorkCount = treeWorkCount;
   }
 
   /** Makes all waiting nodes due, the most selective paths first. */

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a {@link RegionRound} searches for. All reducers of a wave get the same task.
+ * What a {@link RegionRound} searches for. All reducers of a region get the same task.
  *
  * @param route the sent columns that determine the region's path. Rows that agree on them are in
  *     one partition.

@@ -6,8 +6,9 @@ import dev.keymine.lattice.SetList;
 import java.util.Arrays;
 
 /**
- * The agree sets that a round knows: those of its task, and its witnesses. They are sorted by their
- * most selective allowed columns, so that a selection skips most blocks. Thread-safe.
+ * The agree sets that a round knows: those of its task, and those that were added, by it or from
+ * other reducers. They are sorted by their most selective allowed columns, so that a selection
+ * skips most blocks. Thread-safe.
  */
 final class SetIndex {
   private static final int BLOCK_SIZE = 64;
@@ -20,23 +21,21 @@ final class SetIndex {
   private final long keyColumns;
 
   @GuardedBy("this")
-  private final SetList witnesses;
+  private final SetList addedSets;
 
-  /** The unsorted witnesses that selections have scanned since the last sort. */
+  /** The unsorted added sets that selections have scanned since the last sort. */
   @GuardedBy("this")
   private long unsortedScanCount;
 
-  private volatile int witnessCount;
   private volatile Sorted sorted;
 
   /**
-   * The task's sets and the first {@code witnessCount} witnesses.
+   * The task's sets and the first {@code addedCount} added ones.
    *
    * @param blockUnions the union of the key words of each block of sets
    * @param segmentUnions the union of each block of {@code blockUnions}
    */
-  private record Sorted(
-      SetBuffer sets, long[] blockUnions, long[] segmentUnions, int witnessCount) {}
+  private record Sorted(SetBuffer sets, long[] blockUnions, long[] segmentUnions, int addedCount) {}
 
   SetIndex(KernelSelector kernels, long[][] sets, ColumnSet allowed) {
     this.kernels = kernels;
@@ -47,21 +46,20 @@ final class SetIndex {
       topColumns &= topColumns - 1;
     }
     keyColumns = topColumns;
-    witnesses = new SetList(sets.length);
+    addedSets = new SetList(sets.length);
     sorted = sortSets(new SetBuffer(sets, sets[0].length), 0);
   }
 
-  int getWitnessCount() {
-    return witnessCount;
+  synchronized void addSet(long[] agreeSet) {
+    addedSets.add(agreeSet);
   }
 
-  synchronized void addWitness(long[] agreeSet) {
-    witnesses.add(agreeSet);
-    witnessCount = witnesses.size();
+  synchronized void addSets(long[][] agreeSets) {
+    addedSets.addAll(agreeSets, agreeSets[0].length);
   }
 
-  synchronized long[][] copyWitnesses() {
-    return witnesses.toArrays();
+  synchronized int countAddedSets() {
+    return addedSets.size();
   }
 
   /**
@@ -102,33 +100,33 @@ final class SetIndex {
     return blocks;
   }
 
-  /** Scans the newest witnesses, and sorts them in once such scans have cost as much. */
+  /** Scans the newest sets, and sorts them in once such scans have cost as much. */
   private int selectUnsorted(Sorted current, PairRegion region, SetBuffer target) {
     SetBuffer all;
     boolean sorts;
     synchronized (this) {
-      all = new SetBuffer(witnesses.getWords(), witnesses.size());
-      unsortedScanCount += all.size - current.witnessCount;
+      all = new SetBuffer(addedSets.getWords(), addedSets.size());
+      unsortedScanCount += all.size - current.addedCount;
       sorts =
           unsortedScanCount
-              > SORT_COST * ((long) current.sets.size + all.size - current.witnessCount);
+              > SORT_COST * ((long) current.sets.size + all.size - current.addedCount);
       unsortedScanCount = sorts ? Long.MIN_VALUE : unsortedScanCount;
     }
-    target.addRefuting(kernels.getKernel(), all, current.witnessCount, all.size, region);
+    target.addRefuting(kernels.getKernel(), all, current.addedCount, all.size, region);
     if (sorts) {
       SetBuffer merged = new SetBuffer(all.words.length);
-      merged.reserveSets(current.sets.size + all.size - current.witnessCount);
+      merged.reserveSets(current.sets.size + all.size - current.addedCount);
       merged.addAll(current.sets, 0);
-      merged.addAll(all, current.witnessCount);
+      merged.addAll(all, current.addedCount);
       sorted = sortSets(merged, all.size);
       synchronized (this) {
         unsortedScanCount = 0;
       }
     }
-    return all.size - current.witnessCount;
+    return all.size - current.addedCount;
   }
 
-  private Sorted sortSets(SetBuffer sets, int includedWitnessCount) {
+  private Sorted sortSets(SetBuffer sets, int includedCount) {
     long[] keys = new long[sets.size];
     for (int i = 0; i < keys.length; i++) {
       keys[i] = Long.compress(sets.words[keyWord][i], keyColumns) << Integer.SIZE | i;
@@ -145,10 +143,7 @@ final class SetIndex {
     }
     long[] blockUnions = uniteBlocks(words[keyWord]);
     return new Sorted(
-        new SetBuffer(words, sets.size),
-        blockUnions,
-        uniteBlocks(blockUnions),
-        includedWitnessCount);
+        new SetBuffer(words, sets.size), blockUnions, uniteBlocks(blockUnions), includedCount);
   }
 
   private static long[] uniteBlocks(long[] words) {

@@ -235,8 +235,8 @@ public final class WorkerRequests {
             : request.message();
     long nowMillis = System.currentTimeMillis();
     String reason = request.code().name().toLowerCase(Locale.ROOT);
-    long savedProgress =
-        directory.findProgress(job) instanceof JobProgress progress ? progress.savedProgress() : 0;
+    JobProgress progress = directory.findProgress(job);
+    long savedProgress = progress == null ? 0 : progress.savedProgress();
     log.submitCommand(
         cause == null
             ? new Command.FailJob(driver, reason, message, nowMillis)

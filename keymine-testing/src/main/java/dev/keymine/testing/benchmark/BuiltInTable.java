@@ -73,7 +73,7 @@ record BuiltInTable(String kind, String size) implements BenchmarkTable {
       return Optional.of("the generator's listing");
     }
     if (kind.equals("random")) {
-      // One process with the machine's memory needs none of the splits and waves under test.
+      // One process with the machine's memory needs none of the splits and tasks under test.
       if (Files.notExists(expectedFile)) {
         Path output = run.resultFile().resolveSibling("one-process.canonical");
         cache

@@ -46,7 +46,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -55,10 +54,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -68,8 +65,8 @@ import java.util.stream.IntStream;
  * The reducers only partition and checksum them. The worker of index 0 prints the measurements.
  *
  * <p>Arguments: INDEX HOST:PORT,... CREDENTIALS_DIRECTORY CSV_DIRECTORY CACHE_DIRECTORY REPEATS
- * SHUFFLES HASH_ROUNDS. Each measurement has SHUFFLES shuffles, on slots if there are several.
- * HASH_ROUNDS, at least 1, is the reducers' work for a record.
+ * SHUFFLES HASH_ROUNDS. Each measurement has SHUFFLES shuffles, several at once. HASH_ROUNDS, at
+ * least 1, is the reducers' work for a record.
  */
 public final class ShuffleBenchmark implements JobKind<Long> {
   private static final JobTag TAG = new JobTag("shuffles", 1, "a", JobOptions.Priority.HIGH);
@@ -203,8 +200,7 @@ public final class ShuffleBenchmark implements JobKind<Long> {
     };
     Shuffler shuffler = new Shuffler(session, () -> {});
     Set<Long> checksums = new HashSet<>();
-    List<Shuffler> slots = shuffleCount == 1 ? List.of(shuffler) : shuffler.createExtraSlots();
-    Queue<Shuffler> idleSlots = new ConcurrentLinkedQueue<>(slots);
+
     List<String> workerIds = session.workers.listReachableIds();
     for (int repeat = 0; repeat < repeatCount; repeat++) {
       long startCpuNanos = sumCpuNanos(session, workerIds);
@@ -212,7 +208,7 @@ public final class ShuffleBenchmark implements JobKind<Long> {
       checksums.addAll(
           Futures.mapConcurrently(
               Collections.nCopies(shuffleCount, route),
-              slots.size(),
+              shuffler.countConcurrentShuffles(),
               _ -> {
                 ShuffleKey key =
                     new ShuffleKey(
@@ -220,15 +216,11 @@ public final class ShuffleBenchmark implements JobKind<Long> {
                         session.table.getCodeBits(route),
                         Long.SIZE,
                         Hashes.mixBits(lastSeed.incrementAndGet()));
-                Shuffler slot = idleSlots.remove();
-                long checksum =
-                    shuffleRows(
-                        slot,
-                        sample,
-                        new StreamPlan(key, layout, List.of(), false, null),
-                        workerIds.size());
-                idleSlots.add(slot);
-                return checksum;
+                return shuffleRows(
+                    shuffler,
+                    sample,
+                    new StreamPlan(key, layout, List.of(), false, null),
+                    workerIds.size());
               }));
       double seconds = (System.nanoTime() - startNanos) / 1e9 / shuffleCount;
       System.out.printf(
@@ -250,13 +242,10 @@ public final class ShuffleBenchmark implements JobKind<Long> {
         Arrays.stream(sample.estimateBucketRowCounts(stream.key(), List.of(), BUCKET_COUNT))
             .map(rowCount -> rowCount * stream.layout().getPlannedBytes())
             .toArray();
-    List<Long> checksums = new ArrayList<>();
-    shuffler.shuffleRows(
-        new ShufflePlan(List.of(stream), bucketBytes, reducerCount),
-        wave ->
-            checksums.addAll(
-                wave.callAllReducers(
-                    part -> new SumRecords(TAG, part.getInput(0), part.getRecordCount(0)))));
+    List<Long> checksums =
+        shuffler.reduceRows(
+            new ShufflePlan(List.of(stream), bucketBytes, reducerCount),
+            task -> new SumRecords(TAG, task.getInput(0), task.getRecordCount(0)));
     return checksums.stream().mapToLong(Long::longValue).sum();
   }
 
@@ -270,7 +259,7 @@ public final class ShuffleBenchmark implements JobKind<Long> {
   private static long sumRecords(WorkerContext context, SumRecords request, int roundCount) {
     Compute compute = context.getCompute(request.tag());
     long[][] partitions =
-        ShuffleOperators.getExchange(context, request.tag(), request.input().exchangeId())
+        ShuffleOperators.getTaskRecords(context, request.tag(), request.input().taskId())
             .getPartitions(
                 request.input(),
                 request.recordCount(),

@@ -10,7 +10,7 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.engine.shuffle.protocol.OpenExchange;
+import dev.keymine.engine.shuffle.protocol.LoadTask;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.lattice.ItemCounter;
 import dev.keymine.lattice.ItemCounts;
@@ -52,18 +52,22 @@ class MemoryFairnessTest {
       assertThat(counts.keyCount() + counts.dependencyCount())
           .isEqualTo(RefiningProfiler.profileTable(TABLE.computeValueNumbers()).size());
       // The end of their leases would have released the oldest too.
-      assertThat(hasExchange(context, otherJobs.getFirst())).isTrue();
-      assertThat(hasExchange(context, otherJobs.getLast())).isFalse();
+      assertThat(hasTask(context, otherJobs.getFirst())).isTrue();
+      assertThat(hasTask(context, otherJobs.getLast())).isFalse();
     }
   }
 
-  /** Opens exchanges of decreasing size until the pool is full, and returns their jobs. */
+  /** Loads tasks of decreasing size until the pool is full, and returns their jobs. */
   private static List<JobTag> fillPool(WorkerContext context) {
     List<JobTag> tags = new ArrayList<>();
     for (long recordBytes = 2 << 20; recordBytes > 0; ) {
       JobTag tag = new JobTag("other-" + tags.size(), 1, "ben", JobOptions.Priority.NORMAL);
       try {
-        context.transport().call(WORKER_ID, new OpenExchange(tag, 1, recordBytes, new long[0]));
+        context
+            .transport()
+            .call(
+                WORKER_ID,
+                new LoadTask(tag, 1, new long[0], 0, List.of(), 0, 0, recordBytes, List.of()));
         tags.add(tag);
       } catch (KeymineException e) {
         assertThat(e.getCode()).isEqualTo(ErrorCode.MEMORY_EXHAUSTED);
@@ -73,9 +77,9 @@ class MemoryFairnessTest {
     return tags;
   }
 
-  private static boolean hasExchange(WorkerContext context, JobTag tag) {
+  private static boolean hasTask(WorkerContext context, JobTag tag) {
     try {
-      var _ = ShuffleOperators.getExchange(context, tag, 1);
+      var _ = ShuffleOperators.getTaskRecords(context, tag, 1);
       return true;
     } catch (KeymineException e) {
       assertThat(e.getCode()).isEqualTo(ErrorCode.STATE_LOST);

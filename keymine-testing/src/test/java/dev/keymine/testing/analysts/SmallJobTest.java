@@ -16,8 +16,8 @@ import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.engine.search.fingerprint.protocol.CheckFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
-import dev.keymine.engine.shuffle.protocol.PushBlock;
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.LoadTask;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.lattice.ItemCounter;
 import dev.keymine.lattice.ItemCounts;
 import dev.keymine.rpc.Request;
@@ -148,9 +148,9 @@ class SmallJobTest {
     return new Transport() {
       @Override
       public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
-        if (request instanceof SendRows || request instanceof SortFingerprints) {
+        if (request instanceof PackRows || request instanceof SortFingerprints) {
           senderIds.add(nodeId);
-        } else if (request instanceof PushBlock || request instanceof CheckFingerprints) {
+        } else if (request instanceof LoadTask || request instanceof CheckFingerprints) {
           reducerIds.add(nodeId);
         } else if (request instanceof EncodingProtocol.AddValues
             || request instanceof EncodingProtocol.AddTemplates) {

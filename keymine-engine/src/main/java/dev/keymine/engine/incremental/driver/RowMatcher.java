@@ -13,7 +13,6 @@ import dev.keymine.engine.incremental.worker.RecordMatcher;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
-import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.record.RecordLayout;
@@ -54,7 +53,7 @@ final class RowMatcher {
   /** The same for a word of a spread record, with the table that matches it. */
   private static final int BYTES_PER_SPREAD_WORD = 8 * Long.BYTES;
 
-  /** Equal rows are spread if they would take this share of a wave. */
+  /** Equal rows are spread if they would take this share of a task. */
   private static final double MAX_EQUAL_ROW_SHARE = 0.125;
 
   /** Few other rows then share a bucket with frequent ones, and are matched on the driver. */
@@ -230,12 +229,11 @@ final class RowMatcher {
     }
     List<BucketFilter> lightScope =
         heavyRowCount == 0 ? List.of() : List.of(new BucketFilter(key, light));
-    shuffler.shuffleRows(
-        planShuffle(
-            shuffler,
-            new StreamPlan(key, layout, lightScope, /* nullsDistinct= */ false, null),
-            rowCount),
-        wave -> matchWave(wave, /* spread= */ false));
+    matchTasks(
+        shuffler,
+        new StreamPlan(key, layout, lightScope, /* nullsDistinct= */ false, null),
+        rowCount,
+        /* spread= */ false);
     if (heavyRowCount > 0) {
       session.statistics.addCount("spread_row_matches", 1);
       ShuffleKey idKey =
@@ -247,10 +245,8 @@ final class RowMatcher {
               List.of(new BucketFilter(key, heavy)),
               /* nullsDistinct= */ false,
               null);
-      shuffler.shuffleRows(
-          planShuffle(shuffler, stream, Math.min(rowCount, heavyRowCount)),
-          wave -> matchWave(wave, /* spread= */ true));
-      // matchWave has reserved the memory of this matcher.
+      matchTasks(shuffler, stream, Math.min(rowCount, heavyRowCount), /* spread= */ true);
+      // addReply has reserved the memory of this matcher.
       addUnmatchedRows(
           session.compute.call(() ->
               new RecordMatcher(layout, RecordMatcher.concatenateRecords(spreadRecords), _ -> {})
@@ -267,11 +263,12 @@ final class RowMatcher {
         List.of(stream),
         bucketBytes,
         reducerCount,
-        request -> new RowRequests.SendChangedShards(session.tag, request, baseline.encodingId()),
-        this::locateSplits);
+        request -> new RowRequests.PackChangedShards(session.tag, request, baseline.encodingId()),
+        this::locateSplits,
+        ShufflePlan.Scheduling.UNIFORM);
   }
 
-  /** Returns the part ids of {@link RowRequests.SendChangedShards} by sender. Thread-safe. */
+  /** Returns the part ids of {@link RowRequests.PackChangedShards} by sender. Thread-safe. */
   private Map<String, int[]> locateSplits() {
     if (unfinishedDeliveryCount.incrementAndGet() > MAX_UNFINISHED_DELIVERY_COUNT) {
       throw new ReuseException(REPEATED_FAILURE_REASON);
@@ -304,24 +301,27 @@ final class RowMatcher {
     return splitIdsByWorker;
   }
 
-  private void matchWave(Wave wave, boolean spread) {
-    List<RowRequests.UnmatchedRows> replies =
-        wave.callAllReducers(reducer ->
-            new RowRequests.MatchRows(
-                session.tag,
-                reducer.getInput(0),
-                reducer.getRecordCount(0),
-                baseline.digestColumnIndexes(),
-                spread));
+  private void matchTasks(Shuffler shuffler, StreamPlan stream, double rowCount, boolean spread) {
+    shuffler.shuffleRows(
+        planShuffle(shuffler, stream, rowCount),
+        task ->
+            session.client.call(
+                task.workerId(),
+                new RowRequests.MatchRows(
+                    session.tag,
+                    task.getInput(0),
+                    task.getRecordCount(0),
+                    baseline.digestColumnIndexes(),
+                    spread)),
+        this::addReply);
+  }
+
+  private void addReply(RowRequests.UnmatchedRows reply) {
     unfinishedDeliveryCount.set(0);
-    for (RowRequests.UnmatchedRows reply : replies) {
-      reply
-          .comparedRowCounts()
-          .forEach((id, count) -> comparedRowCounts.merge(id, count, Long::sum));
-      reserveBytes((long) BYTES_PER_SPREAD_WORD * reply.records().length);
-      spreadRecords.add(reply.records());
-      addUnmatchedRows(reply);
-    }
+    reply.comparedRowCounts().forEach((id, count) -> comparedRowCounts.merge(id, count, Long::sum));
+    reserveBytes((long) BYTES_PER_SPREAD_WORD * reply.records().length);
+    spreadRecords.add(reply.records());
+    addUnmatchedRows(reply);
   }
 
   private void addUnmatchedRows(RowRequests.UnmatchedRows rows) {

@@ -1,7 +1,7 @@
 package dev.keymine.engine.incremental.protocol;
 
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import dev.keymine.rpc.Request;
 import java.util.List;
@@ -15,20 +15,21 @@ public final class RowRequests {
    * Executes {@code request} on the rows of {@code scope}. The receipt's skipped rows make up the
    * difference to the shards' rows.
    *
-   * @param spreadsRows whether to ignore the key: old rows go to any reducer, and new rows to all
+   * @param spreadsRows whether to ignore the key: old rows go to any range, and new rows to all. No
+   *     task may then have two ranges.
    */
-  public record SendScopedRows(JobTag tag, SendRows request, NewRowScope scope, boolean spreadsRows)
-      implements Request<SendRows.Receipt> {}
+  public record PackScopedRows(JobTag tag, PackRows request, NewRowScope scope, boolean spreadsRows)
+      implements Request<PackRows.Receipt> {}
 
   /**
    * Executes {@code request} on shards of two snapshots. A negative part id is the complement of a
    * shard index under {@code baselineEncodingId}. The rows of the other parts are flagged as new.
    */
-  public record SendChangedShards(JobTag tag, SendRows request, String baselineEncodingId)
-      implements Request<SendRows.Receipt> {}
+  public record PackChangedShards(JobTag tag, PackRows request, String baselineEncodingId)
+      implements Request<PackRows.Receipt> {}
 
   /**
-   * Makes a reducer of {@link SendChangedShards} pair flagged and unflagged records with equal
+   * Makes a reducer of {@link PackChangedShards} pair flagged and unflagged records with equal
    * codes, using each at most once. The last two fields of a record are its id and its flag.
    *
    * @param digestColumnIndexes the table columns of each kind of digest

@@ -9,7 +9,7 @@ import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.rpc.RequestRouter;
@@ -32,8 +32,8 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
   private static final int BYTES_PER_REPLY_WORD = 3 * Long.BYTES;
 
   public void registerHandlers(RequestRouter router) {
-    router.register(RowRequests.SendScopedRows.class, this::sendScopedRows);
-    router.register(RowRequests.SendChangedShards.class, this::sendChangedShards);
+    router.register(RowRequests.PackScopedRows.class, this::packScopedRows);
+    router.register(RowRequests.PackChangedShards.class, this::packChangedShards);
     router.register(RowRequests.MatchRows.class, this::matchRows);
     router.register(
         KeyRequests.FindMaxOldCodes.class,
@@ -56,8 +56,8 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
         context.getCompute(tag));
   }
 
-  private SendRows.Receipt sendScopedRows(RowRequests.SendScopedRows scoped) {
-    SendRows request = scoped.request();
+  private PackRows.Receipt packScopedRows(RowRequests.PackScopedRows scoped) {
+    PackRows request = scoped.request();
     List<Chunk> chunks =
         shuffles.listChunks(request.tag(), request.encodingId(), request.shardIndexes());
     Compute compute = context.getCompute(request.tag());
@@ -67,31 +67,24 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
             : ScopedRows.selectRows(
                 chunks, request.streams().getFirst().key(), scoped.scope(), compute);
     return shuffles
-        .sendChunks(scoped.spreadsRows() ? routeByRowId(request) : request, selected)
+        .packChunks(scoped.spreadsRows() ? routeByRowId(request) : request, selected)
         .addSkippedRows(Chunk.countRows(chunks) - Chunk.countRows(selected));
   }
 
-  private static SendRows routeByRowId(SendRows request) {
+  private static PackRows routeByRowId(PackRows request) {
     StreamPlan stream = request.streams().getFirst();
-    return new SendRows(
-        request.tag(),
-        request.exchangeId(),
-        request.encodingId(),
-        request.shardIndexes(),
+    return request.withStreams(
         List.of(
             new StreamPlan(
                 ScopedRows.SPREADING_KEY,
                 stream.layout(),
                 stream.scope(),
                 /* nullsDistinct= */ false,
-                null)),
-        request.reducerByBucket(),
-        request.reducerIds(),
-        request.relays());
+                null)));
   }
 
-  private SendRows.Receipt sendChangedShards(RowRequests.SendChangedShards changed) {
-    SendRows request = changed.request();
+  private PackRows.Receipt packChangedShards(RowRequests.PackChangedShards changed) {
+    PackRows request = changed.request();
     List<Chunk> flagged = new ArrayList<>();
     for (int splitId : request.shardIndexes()) {
       boolean removed = splitId < 0;
@@ -103,7 +96,7 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
       NewRows newRows = removed ? NewRows.NONE : NewRows.selectWholeShard(splitId);
       FlaggedChunk.flagChunks(chunks, newRows).forEach(view -> flagged.add(view.toChunk()));
     }
-    return shuffles.sendChunks(request, flagged);
+    return shuffles.packChunks(request, flagged);
   }
 
   private RowRequests.UnmatchedRows matchRows(RowRequests.MatchRows request) {
@@ -117,7 +110,7 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
       RowRequests.MatchRows request, Memory memory, MemoryAccount replyAccount) {
     Compute compute = context.getCompute(request.tag());
     long[][] partitions =
-        ShuffleOperators.getExchange(context, request.tag(), request.input().exchangeId())
+        ShuffleOperators.getTaskRecords(context, request.tag(), request.input().taskId())
             .getPartitions(
                 request.input(),
                 request.recordCount(),

@@ -5,14 +5,13 @@ import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.incremental.protocol.KeyFilter;
 import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.incremental.protocol.NewRows;
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.kernel.record.ShuffleKey;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Applies a {@link NewRowScope} to the input of a wide or narrow shuffle. */
@@ -32,13 +31,13 @@ public final class ScopedRows {
   }
 
   /**
-   * Returns the old rows of {@code scope}, and a copy of its new rows for each reducer of {@code
+   * Returns the old rows of {@code scope}, and a copy of its new rows for each range of {@code
    * request}, to be routed by {@link #SPREADING_KEY}.
    */
   static List<Chunk> spreadRows(
-      List<Chunk> chunks, SendRows request, NewRowScope scope, Compute compute) {
+      List<Chunk> chunks, PackRows request, NewRowScope scope, Compute compute) {
     List<FlaggedChunk> spread = new ArrayList<>();
-    Collection<Long> rowIds = findReducerRowIds(request.reducerByBucket());
+    Collection<Long> rowIds = findRangeRowIds(request);
     for (FlaggedChunk view :
         createViews(chunks, request.streams().getFirst().key(), scope, compute)) {
       spread.add(view.selectOldRows());
@@ -49,25 +48,17 @@ public final class ScopedRows {
     return toChunks(spread.stream());
   }
 
-  /**
-   * Returns exactly one id for each reducer that has a bucket, since two copies of a row must not
-   * meet.
-   */
-  private static Collection<Long> findReducerRowIds(short[] reducerByBucket) {
-    long reducerCount =
-        IntStream.range(0, reducerByBucket.length)
-            .map(bucket -> reducerByBucket[bucket])
-            .filter(reducer -> reducer >= 0)
-            .distinct()
-            .count();
-    Map<Short, Long> rowIdsByReducer = new HashMap<>();
-    for (long rowId = 0; rowIdsByReducer.size() < reducerCount; rowId++) {
-      short reducer = reducerByBucket[SPREADING_KEY.getBucket(rowId, reducerByBucket.length)];
-      if (reducer >= 0) {
-        rowIdsByReducer.put(reducer, rowId);
+  /** Returns exactly one id for each range, since two copies of a row must not meet. */
+  private static Collection<Long> findRangeRowIds(PackRows request) {
+    short[] rangeByBucket = request.rangeByBucket();
+    Map<Short, Long> rowIdsByRange = new HashMap<>();
+    for (long rowId = 0; rowIdsByRange.size() < request.rangeCount(); rowId++) {
+      short range = rangeByBucket[SPREADING_KEY.getBucket(rowId, rangeByBucket.length)];
+      if (range >= 0) {
+        rowIdsByRange.put(range, rowId);
       }
     }
-    return rowIdsByReducer.values();
+    return rowIdsByRange.values();
   }
 
   private static List<Chunk> toChunks(Stream<FlaggedChunk> views) {

@@ -5,12 +5,15 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.engine.runtime.MemoryAccount;
-import dev.keymine.engine.shuffle.driver.Wave;
+import dev.keymine.engine.shuffle.driver.LoadedTask;
 import dev.keymine.storage.spi.Snapshot;
 import java.util.List;
 
 /** Sums the replies to {@link CountOverlaps}, whose size is quadratic in the number of keys. */
 final class OverlapCollector {
+
+  /** The replies of a reducer that can be in flight, or wait to be added. */
+  private static final int REPLIES_PER_REDUCER = 4;
 
   private final ClusterSession session;
   private final ValueShuffle shuffle;
@@ -37,32 +40,36 @@ final class OverlapCollector {
 
   private List<CountOverlaps.KeyCounts> collectCounts() {
     shuffle.shuffleValues(
-        () -> Math.clamp(getMaxMatchBytes() / computeMaxReplyBytes(), 1, Integer.MAX_VALUE),
-        this::addWave);
+        () ->
+            Math.clamp(
+                getMaxMatchBytes() / (REPLIES_PER_REDUCER * computeMaxReplyBytes()),
+                1,
+                Integer.MAX_VALUE),
+        this::countTask,
+        this::addReply);
     for (int key = 0; key < keyCount; key++) {
       shuffle.checkRowCount(key, total.keys().get(key).rowCount());
     }
     return total.keys();
   }
 
-  private void addWave(Wave wave) {
-    long maxMatchBytes = getMaxMatchBytes();
+  private CountOverlaps.Reply countTask(LoadedTask task) {
+    return session.client.call(
+        task.workerId(),
+        new CountOverlaps(session.tag, shuffle.getValues(task), getMaxMatchBytes()));
+  }
+
+  private void addReply(CountOverlaps.Reply reply) {
     long previousBytes = total.countMatchBytes();
-    long replyBytes = Math.min(maxMatchBytes, wave.getReducerCount() * computeMaxReplyBytes());
+    long replyBytes = reply.countMatchBytes();
     memory.reserve(replyBytes);
     try {
-      // This order leaves the arrays of the total unchanged, in case the wave is repeated.
-      total =
-          wave
-              .callAllReducers(
-                  part -> new CountOverlaps(session.tag, shuffle.getValues(part), maxMatchBytes))
-              .stream()
-              .reduce(CountOverlaps.Reply.createEmpty(keyCount), CountOverlaps.Reply::merge)
-              .merge(total);
+      // This order leaves the arrays of the total unchanged, in case the task is repeated.
+      total = reply.merge(total);
     } finally {
       memory.release(replyBytes - (total.countMatchBytes() - previousBytes));
     }
-    CountOverlaps.checkMatchBytes(total.countMatchBytes(), maxMatchBytes);
+    CountOverlaps.checkMatchBytes(total.countMatchBytes(), getMaxMatchBytes());
   }
 
   private long getMaxMatchBytes() {

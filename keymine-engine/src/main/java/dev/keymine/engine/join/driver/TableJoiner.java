@@ -16,7 +16,7 @@ import dev.keymine.engine.join.protocol.JoinCounts;
 import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.engine.join.protocol.ListOrphans;
 import dev.keymine.engine.runtime.ScratchFile;
-import dev.keymine.engine.shuffle.driver.Wave;
+import dev.keymine.engine.shuffle.driver.LoadedTask;
 import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.storage.spi.Snapshot;
 import java.math.BigInteger;
@@ -29,7 +29,6 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 
 /** Joins the job's table with the tables that rules with {@link Rule#references} name. */
 public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
@@ -45,6 +44,8 @@ public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
   public record OrphanCounts(long orphanRowCount, long selectedRowCount) {}
 
   /** Orphan values in a scratch file. */
+  private record TaskOrphans(List<Page> pages, long rowCount) {}
+
   private record Page(long offset, int valueCount, int lengthBytes, int dataBytes) {}
 
   public JoinReport describeJoin(Rule rule) {
@@ -100,17 +101,17 @@ public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
       ValueShuffle shuffle = createShuffle(List.of(rule));
       Queue<Page> pages = new ArrayDeque<>();
       AtomicLong orphanCount = new AtomicLong();
-      shuffle.shuffleValues(wave -> {
-        List<Page> wavePages = new ArrayList<>();
-        long waveCount =
-            fetchOrphans(
-                shuffle,
-                wave,
-                Math.min(MAX_BATCH_BYTES, memoryBytes),
-                values -> wavePages.add(writePage(values, file)));
-        pages.addAll(wavePages);
-        orphanCount.addAndGet(waveCount);
-      });
+      // Each reducer can have two tasks, and so two replies in flight.
+      long replyBytes =
+          Math.min(MAX_BATCH_BYTES, memoryBytes) / (2L * session.workers.listReducerIds().size())
+              + 1;
+      shuffle.shuffleValues(
+          () -> Integer.MAX_VALUE,
+          task -> fetchOrphans(shuffle, task, replyBytes, file),
+          orphans -> {
+            pages.addAll(orphans.pages);
+            orphanCount.addAndGet(orphans.rowCount);
+          });
       checkCount.accept(orphanCount.get());
 
       // Each batch costs a pass over the files, and is a hash table on every worker.
@@ -147,34 +148,28 @@ public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
     return rows;
   }
 
-  /** Returns the number of rows that have the orphan values of the wave. */
-  private long fetchOrphans(
-      ValueShuffle shuffle, Wave wave, long memoryBytes, Consumer<PackedValues> consumer) {
+  /** Writes the orphan values of one task to {@code file}. Thread-safe. */
+  private TaskOrphans fetchOrphans(
+      ValueShuffle shuffle, LoadedTask task, long replyBytes, ScratchFile file) {
+    List<Page> pages = new ArrayList<>();
     long rowCount = 0;
-    int[] nextPartitions = new int[wave.getReducerCount()];
-    List<Integer> reducers = IntStream.range(0, nextPartitions.length).boxed().toList();
-    while (!reducers.isEmpty()) {
-      long maxBytes = memoryBytes / reducers.size() + 1;
-      List<ListOrphans.Reply> replies =
-          wave.callReducers(
-              reducers,
-              (reducer, part) ->
-                  new ListOrphans(
-                      session.tag, shuffle.getValues(part), nextPartitions[reducer], maxBytes));
-      for (int i = 0; i < replies.size(); i++) {
-        replies.get(i).pages().forEach(consumer);
-        rowCount += replies.get(i).rowCount();
-        nextPartitions[reducers.get(i)] = replies.get(i).nextPartition();
-      }
-      reducers = reducers.stream().filter(reducer -> nextPartitions[reducer] >= 0).toList();
-      session.statistics.addCount("later_orphan_pages", reducers.size());
+    for (int partition = 0; partition >= 0; ) {
+      ListOrphans.Reply reply =
+          session.client.call(
+              task.workerId(),
+              new ListOrphans(session.tag, shuffle.getValues(task), partition, replyBytes));
+      reply.pages().forEach(values -> pages.add(writePage(values, file)));
+      rowCount += reply.rowCount();
+      partition = reply.nextPartition();
+      session.statistics.addCount("later_orphan_pages", partition >= 0 ? 1 : 0);
     }
-    return rowCount;
+    return new TaskOrphans(pages, rowCount);
   }
 
   private static Page writePage(PackedValues values, ScratchFile file) {
-    long offset = file.appendBytes(values.lengths());
-    file.appendBytes(values.data());
+    byte[] bytes = Arrays.copyOf(values.lengths(), values.lengths().length + values.data().length);
+    System.arraycopy(values.data(), 0, bytes, values.lengths().length, values.data().length);
+    long offset = file.appendBytes(bytes);
     return new Page(offset, values.count(), values.lengths().length, values.data().length);
   }
 

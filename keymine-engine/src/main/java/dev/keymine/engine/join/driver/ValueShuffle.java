@@ -8,12 +8,12 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.join.protocol.CombineValues;
 import dev.keymine.engine.join.protocol.FileReceipt;
 import dev.keymine.engine.join.protocol.JoinKey;
+import dev.keymine.engine.join.protocol.PackValues;
 import dev.keymine.engine.join.protocol.ReceivedValues;
-import dev.keymine.engine.join.protocol.SendValues;
 import dev.keymine.engine.join.protocol.ValueScan;
+import dev.keymine.engine.shuffle.driver.LoadedTask;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
-import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.expression.RowCondition;
@@ -39,7 +39,7 @@ import java.util.stream.Stream;
 
 /**
  * Brings the equal values of some keys together. The holders of the files combine their rows into
- * records once, and the records then take the waves of an ordinary shuffle.
+ * records once, and the records then take an ordinary shuffle.
  */
 final class ValueShuffle {
   /** The size of the record of a short value. */
@@ -91,15 +91,12 @@ final class ValueShuffle {
   }
 
   /**
-   * Passes each wave to {@code reduce}. If that throws, it is called again with the same values,
-   * possibly in several waves, so it must apply a wave's outcome only after its last request.
+   * Shuffles the values; see {@link Stage#runTasks}.
+   *
+   * @param getMaxReducerCount is called after the files have been read
    */
-  void shuffleValues(Consumer<Wave> reduce) {
-    shuffleValues(() -> Integer.MAX_VALUE, reduce);
-  }
-
-  /** The same; {@code getMaxReducerCount} is called after the files have been read. */
-  void shuffleValues(IntSupplier getMaxReducerCount, Consumer<Wave> reduce) {
+  <R> void shuffleValues(
+      IntSupplier getMaxReducerCount, Function<LoadedTask, R> process, Consumer<R> commit) {
     Set<String> senderIds = ConcurrentHashMap.newKeySet();
     try (var _ = session.leases.startRenewing(senderIds)) {
       // After a fault, only the workers that have new shards or lost their records read files.
@@ -125,28 +122,27 @@ final class ValueShuffle {
               List.of(StreamPlan.BYTES),
               bucketBytes,
               reducerCount,
-              routing -> new SendValues(session.tag, createScan(routing.shardIndexes()), routing)),
-          reduce);
+              routing -> new PackValues(session.tag, createScan(routing.shardIndexes()), routing)),
+          process,
+          commit);
     } finally {
       files.setAssignmentListener(_ -> {});
     }
   }
 
-  /**
-   * Shuffles the values, sends each reducer of each wave a request, and returns the merged replies.
-   */
+  /** Shuffles the values, sends each task a request, and returns the merged replies. */
   <R> R reduceValues(
       Function<ReceivedValues, Request<R>> createRequest, R empty, BinaryOperator<R> merge) {
     AtomicReference<R> total = new AtomicReference<>(empty);
-    shuffleValues(wave ->
-        wave.callAllReducers(reducer -> createRequest.apply(getValues(reducer))).stream()
-            .reduce(merge)
-            .ifPresent(reply -> total.accumulateAndGet(reply, merge)));
+    shuffleValues(
+        () -> Integer.MAX_VALUE,
+        task -> session.client.call(task.workerId(), createRequest.apply(getValues(task))),
+        reply -> total.accumulateAndGet(reply, merge));
     return Objects.requireNonNull(total.get());
   }
 
-  ReceivedValues getValues(Wave.ReducerInput reducer) {
-    return new ReceivedValues(reducer.getInput(0), reducer.getRecordCount(0), keys.size());
+  ReceivedValues getValues(LoadedTask task) {
+    return new ReceivedValues(task.getInput(0), task.getRecordCount(0), keys.size());
   }
 
   /** Returns, after the shuffle, the rows that the condition of a key selects. */

@@ -6,7 +6,7 @@ import java.util.Map;
 
 /**
  * Makes a worker read its files, combine the rows of equal values, and keep the records for {@link
- * SendValues}. A shard that it has read for the same scan is not read again.
+ * PackValues}. A shard that it has read for the same scan is not read again.
  */
 public record CombineValues(JobTag tag, ValueScan scan) implements Request<CombineValues.Reply> {
   /**

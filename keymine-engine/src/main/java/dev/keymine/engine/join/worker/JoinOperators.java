@@ -11,28 +11,25 @@ import dev.keymine.engine.join.protocol.CountJoins;
 import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.join.protocol.FindValueRows;
 import dev.keymine.engine.join.protocol.ListOrphans;
-import dev.keymine.engine.join.protocol.SendValues;
+import dev.keymine.engine.join.protocol.PackValues;
 import dev.keymine.engine.join.protocol.ValueScan;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.engine.shuffle.protocol.SendRows;
-import dev.keymine.engine.shuffle.worker.BatchSender;
-import dev.keymine.rpc.ByteSlice;
+import dev.keymine.engine.shuffle.protocol.PackRows;
+import dev.keymine.engine.shuffle.worker.ShuffleOperators;
+import dev.keymine.engine.shuffle.worker.SortedRun;
+import dev.keymine.engine.shuffle.worker.StageOutput;
 import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The worker's side of joins. */
-public record JoinOperators(WorkerContext context) {
+public record JoinOperators(WorkerContext context, ShuffleOperators shuffles) {
   private record StoreKey(long scanId) {}
 
   /** Collects the values of key 0 that key 1 lacks. */
@@ -51,7 +48,7 @@ public record JoinOperators(WorkerContext context) {
 
   public void registerHandlers(RequestRouter router) {
     router.register(CombineValues.class, this::combineValues);
-    router.register(SendValues.class, this::sendValues);
+    router.register(PackValues.class, this::packValues);
     router.register(CountJoins.class, this::countJoins);
     router.register(CountOverlaps.class, this::countOverlaps);
     router.register(ListOrphans.class, this::listOrphans);
@@ -100,38 +97,43 @@ public record JoinOperators(WorkerContext context) {
         scan.countRows(), failures, recordBytes, selectedRowCounts, valueRowCounts);
   }
 
-  private SendRows.Receipt sendValues(SendValues request) {
+  private PackRows.Receipt packValues(PackValues request) {
+    return shuffles.openOutput(request.routing(), output -> List.of(packRuns(request, output)));
+  }
+
+  private PackRows.StreamReceipt packRuns(PackValues request, StageOutput output) {
     ScanStore store = openStore(request.tag(), request.scan());
     // The backup of a straggler has not read its replicas yet.
     var _ = new ValueScanner(context, request.tag(), request.scan(), store).storeShards();
     List<ScanStore.Run> runs =
         listShards(store, request.scan()).stream().flatMap(shard -> shard.runs.stream()).toList();
-    Queue<ValueRecords> idleRecords = new ConcurrentLinkedQueue<>();
-    List<Supplier<ByteSlice[]>> batches = new ArrayList<>();
-    for (List<ScanStore.Run> batch :
-        ValueGrouper.groupIntoBatches(context, runs, ScanStore.Run::sizeBytes)) {
-      batches.add(() -> {
-        ValueRecords records = Objects.requireNonNullElseGet(idleRecords.poll(), ValueRecords::new);
-        records.loadRecords(batch.stream().map(store::readRun).toList());
-        ByteSlice[] slices = routeRecords(records, request.routing());
-        idleRecords.add(records);
-        return slices;
-      });
-    }
-    return new BatchSender(context, request.routing())
-        .sendBatches(batches, request.scan().countRows());
-  }
-
-  private ByteSlice[] routeRecords(ValueRecords records, SendRows routing) {
-    short[] reducerByBucket = routing.reducerByBucket();
-    ByteSlice[] slices = new ByteSlice[routing.reducerIds().size()];
-    ValueRecords.Partitioned partitioned =
-        records.partitionRecords(
-            ValueHasher.withBits(context.config().hashBits()),
-            slices.length,
-            hash -> reducerByBucket[ValueGrouper.getBucket(hash, reducerByBucket.length)]);
-    Arrays.setAll(slices, partitioned::getSlice);
-    return slices;
+    PackRows routing = request.routing();
+    short[] rangeByBucket = routing.rangeByBucket();
+    ValueHasher hasher = ValueHasher.withBits(context.config().hashBits());
+    List<List<ScanStore.Run>> batches =
+        ValueGrouper.groupIntoBatches(context, runs, ScanStore.Run::sizeBytes);
+    var _ =
+        context
+            .getCompute(request.tag())
+            .runWithStates(
+                batches.size(),
+                ValueRecords::new,
+                (records, index) -> {
+                  records.loadRecords(batches.get(index).stream().map(store::readRun).toList());
+                  ValueRecords.Partitioned sorted =
+                      records.partitionRecords(
+                          hasher,
+                          routing.rangeCount(),
+                          hash ->
+                              rangeByBucket[ValueGrouper.getBucket(hash, rangeByBucket.length)]);
+                  output.addRun(0, new SortedRun(sorted.data(), sorted.offsets(), 0));
+                });
+    long[] byteCounts = output.countBytes(0, routing.rangeCount());
+    // A receipt accounts for the sum of its records, which are bytes here, and its skipped rows.
+    return new PackRows.StreamReceipt(
+        byteCounts,
+        request.scan().countRows() - Arrays.stream(byteCounts).sum(),
+        /* truncated= */ false);
   }
 
   private CountJoins.Reply countJoins(CountJoins request) {

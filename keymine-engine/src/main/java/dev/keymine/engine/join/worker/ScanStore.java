@@ -12,8 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * The combined records of one scan on one worker, in a scratch file. Waves and retries read them
- * instead of the shard files. Thread-safe.
+ * The combined records of one scan on one worker, in a scratch file. Retries read them instead of
+ * the shard files. Thread-safe.
  */
 final class ScanStore implements JobRegistry.Resource {
   /** By shard index, the shards that were read to their end and had the snapshot's checksum. */

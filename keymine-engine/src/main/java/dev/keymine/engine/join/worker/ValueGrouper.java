@@ -52,8 +52,8 @@ final class ValueGrouper {
             4,
             1 << PARTITION_BITS);
     List<ByteSlice> blocks =
-        ShuffleOperators.getExchange(context, tag, values.stream().exchangeId())
-            .getBlocks(values.stream(), values.sizeBytes(), compute);
+        ShuffleOperators.getTaskRecords(context, tag, values.stream().taskId())
+            .getBlocks(values.stream(), values.sizeBytes());
     List<List<ByteSlice>> groups = groupIntoBatches(context, blocks, ByteSlice::length);
     int mask = partitionCount - 1;
     compute.runWithStates(

@@ -253,19 +253,17 @@ final class CandidateCounter {
     double rowCount = Arrays.stream(rowCounts).sum();
     boolean nullsDistinct = session.options.nullsDistinct();
     session.statistics.addCount("approximate_steps", 1);
-    shuffler.shuffleRows(
-        new ShufflePlan(
-            List.of(new StreamPlan(key, layout, scope, nullsDistinct, null)),
-            Arrays.stream(rowCounts).map(count -> count * layout.getPlannedBytes()).toArray(),
-            shuffler.chooseReducerCount(rowCount, rowCount * layout.getPlannedBytes())),
-        wave -> {
-          CountRemovals task = CandidateCounts.createTask(candidates, limit, nullsDistinct);
-          List<long[][]> replies =
-              wave.callAllReducers(reducer ->
-                  new CountRemovals.OnReducer(
-                      session.tag, reducer.getInput(0), reducer.getRecordCount(0), task));
-          CandidateCounts.addReplies(candidates, replies, limit);
-        });
+    CountRemovals task = CandidateCounts.createTask(candidates, limit, nullsDistinct);
+    List<long[][]> replies =
+        shuffler.reduceRows(
+            new ShufflePlan(
+                List.of(new StreamPlan(key, layout, scope, nullsDistinct, null)),
+                Arrays.stream(rowCounts).map(count -> count * layout.getPlannedBytes()).toArray(),
+                shuffler.chooseReducerCount(rowCount, rowCount * layout.getPlannedBytes())),
+            rows ->
+                new CountRemovals.OnReducer(
+                    session.tag, rows.getInput(0), rows.getRecordCount(0), task));
+    CandidateCounts.addReplies(candidates, replies, limit);
   }
 
   private RecordLayout createLayout(List<CandidateCounts> candidates) {

@@ -161,27 +161,23 @@ final class GroupShuffler {
       Candidate candidate,
       boolean spread,
       int groupLimit) {
-    List<List<Tally>> replies = new ArrayList<>();
     double totalBytes = Arrays.stream(bucketBytes).sum();
     int reducerCount =
         shuffler.chooseReducerCount(totalBytes / stream.layout().getPlannedBytes(), totalBytes);
-    shuffler.shuffleRows(
+    return shuffler.reduceRows(
         new ShufflePlan(List.of(stream), bucketBytes, reducerCount),
-        wave ->
-            replies.addAll(
-                wave.callAllReducers(reducer ->
-                    new CountViolations(
-                        job.tag,
-                        reducer.getInput(0),
-                        reducer.getRecordCount(0),
-                        candidate,
-                        job.options.nullsDistinct(),
-                        spread,
-                        groupLimit))));
-    return replies;
+        task ->
+            new CountViolations(
+                job.tag,
+                task.getInput(0),
+                task.getRecordCount(0),
+                candidate,
+                job.options.nullsDistinct(),
+                spread,
+                groupLimit));
   }
 
-  /** Senders merge the equal rows of a chunk, and each needless wave would scan the whole table. */
+  /** Senders merge the equal rows of a chunk. */
   private double estimateRowBytes(Candidate candidate) {
     int[] columns = candidate.listColumns();
     double distinctCount =

@@ -38,20 +38,20 @@ final class RuleCounter {
   final RowSample sample;
   private final ClusterSession session;
   private final FingerprintShuffler fingerprints;
-  private final List<Shuffler> slots;
+  private final Shuffler shuffler;
 
   /** Prepares for rules on the table columns {@code columnIndexes}, which must not be empty. */
   RuleCounter(ClusterSession session, int[] columnIndexes, long memoryBytes) {
     this.session = session;
-    Shuffler shuffler = new Shuffler(session, () -> {});
+    shuffler = new Shuffler(session, () -> {});
     sample = RowSample.collectSample(session, columnIndexes, memoryBytes / SAMPLE_MEMORY_DIVISOR);
     fingerprints = new FingerprintShuffler(session, shuffler);
-    slots = shuffler.createSlots();
   }
 
-  /** Maps {@code inputs} on several shufflers at once, since small shuffles mostly wait. */
+  /** Maps several of {@code inputs} at once, since small shuffles mostly wait. */
   <T, R> List<R> mapOnSlots(List<T> inputs, BiFunction<Shuffler, T, R> function) {
-    return ShuffleSlots.mapOnSlots(slots, inputs, function);
+    return ShuffleSlots.mapConcurrently(
+        inputs, shuffler.countConcurrentShuffles(), input -> function.apply(shuffler, input));
   }
 
   /** Returns the tallies by candidate and RHS, each with up to {@code groupLimit} groups. */
@@ -99,7 +99,7 @@ final class RuleCounter {
     selected[partIndex] = true;
     List<BucketFilter> filters = new ArrayList<>(listScopeFilters(item));
     filters.add(new BucketFilter(createFingerprint(item.lhs()), selected));
-    return new GroupShuffler(session, session.table, slots.getFirst(), sample)
+    return new GroupShuffler(session, session.table, shuffler, sample)
         .countViolations(item, filters, Integer.MAX_VALUE)
         .getFirst()
         .groups();

@@ -94,7 +94,7 @@ public record CountOperators(WorkerContext context, ShuffleOperators shuffles) {
   }
 
   private long[][] getPartitions(JobTag tag, StreamInput input, long recordCount) {
-    return ShuffleOperators.getExchange(context, tag, input.exchangeId())
+    return ShuffleOperators.getTaskRecords(context, tag, input.taskId())
         .getPartitions(
             input,
             recordCount,

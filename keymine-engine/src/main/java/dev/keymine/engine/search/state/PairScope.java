@@ -36,7 +36,7 @@ public final class PairScope {
   /** The driver sends this much in a few hundredths of a second. */
   private static final double MIN_BROADCAST_BYTES = 8 << 20;
 
-  /** Each wave of a shuffle carries the filter. */
+  /** Each wave of a narrow shuffle carries the filter. */
   private static final int TYPICAL_WAVE_COUNT = 4;
 
   private static final double MAX_LOST_SET_SHARE = 0.05;

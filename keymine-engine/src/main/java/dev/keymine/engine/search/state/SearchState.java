@@ -260,11 +260,6 @@ public final class SearchState {
     return addedSetCount.get();
   }
 
-  /** See {@link CoverReader#selectSets}. Thread-safe. */
-  public long[][] selectSets(PairRegion region) {
-    return reader.selectSets(region, countUnpackedCapacity());
-  }
-
   /** See {@link CoverReader#selectPackedSets}. Thread-safe. */
   public PackedSets selectPackedSets(PairRegion region) {
     return reader.selectPackedSets(region, countUnpackedCapacity());

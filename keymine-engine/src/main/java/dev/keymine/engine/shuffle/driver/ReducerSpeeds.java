@@ -57,12 +57,7 @@ public final class ReducerSpeeds {
     return OUTLIER_FACTOR * sorted[sorted.length / 2];
   }
 
-  /** Records how the reducers of one wave compare with their median. */
-  void updateSpeeds(List<Measurement> wave) {
-    updateSelected(wave, _ -> true);
-  }
-
-  /** As {@link #updateSpeeds}, for times that include waiting and so tell only of slow workers. */
+  /** Records the times of one wave, which include waiting and so tell only of slow workers. */
   public void updateOutliers(List<Measurement> wave) {
     long outlierNanos =
         computeOutlierNanos(wave.stream().mapToLong(Measurement::elapsedNanos).toArray());

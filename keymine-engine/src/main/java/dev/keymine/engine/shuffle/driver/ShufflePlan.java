@@ -1,6 +1,6 @@
 package dev.keymine.engine.shuffle.driver;
 
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.rpc.Request;
 import java.util.Arrays;
@@ -14,16 +14,35 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of one shuffle: those of every bucket whose estimated size is positive.
  *
- * @param wrapRequest returns a sender's request, for streams that are not simply all rows' codes
- * @param locateSplits returns the part ids by sender for each delivery, whose rows the caller must
- *     account for; null for the whole table
+ * @param bucketBytes in the unit of {@link RecordLayout#getPlannedBytes}
+ * @param reducerCount the most workers that run its tasks
+ * @param wrapRequest returns a holder's request, for streams that are not simply all rows' codes
+ * @param locateSplits returns the split ids by holder each time that the outputs are packed, whose
+ *     rows the caller must account for; null for the whole table
  */
 public record ShufflePlan(
     List<StreamPlan> streams,
     double[] bucketBytes,
     int reducerCount,
-    Function<SendRows, Request<SendRows.Receipt>> wrapRequest,
-    @Nullable Supplier<Map<String, int[]>> locateSplits) {
+    Function<PackRows, Request<PackRows.Receipt>> wrapRequest,
+    @Nullable Supplier<Map<String, int[]>> locateSplits,
+    Scheduling scheduling) {
+
+  /** How buckets become tasks. */
+  public enum Scheduling {
+    /** Tasks of equal size, of which all reducers take some at once. */
+    UNIFORM,
+
+    /**
+     * The first tasks are small and few, for reducers that find less the more that others have
+     * found.
+     */
+    SLOW_START,
+
+    /** No task has two buckets. */
+    SINGLE_BUCKETS
+  }
+
   /** Plans a shuffle of codes. */
   public ShufflePlan(List<StreamPlan> streams, double[] bucketBytes, int reducerCount) {
     this(streams, bucketBytes, reducerCount, request -> request);
@@ -34,12 +53,8 @@ public record ShufflePlan(
       List<StreamPlan> streams,
       double[] bucketBytes,
       int reducerCount,
-      Function<SendRows, Request<SendRows.Receipt>> wrapRequest) {
-    this(streams, bucketBytes, reducerCount, wrapRequest, null);
-  }
-
-  boolean isEmpty() {
-    return sumBytes() == 0;
+      Function<PackRows, Request<PackRows.Receipt>> wrapRequest) {
+    this(streams, bucketBytes, reducerCount, wrapRequest, null, Scheduling.UNIFORM);
   }
 
   double sumBytes() {
@@ -53,6 +68,7 @@ public record ShufflePlan(
   public ShufflePlan selectBuckets(IntPredicate filter) {
     double[] selectedBytes = new double[bucketBytes.length];
     Arrays.setAll(selectedBytes, bucket -> filter.test(bucket) ? bucketBytes[bucket] : 0);
-    return new ShufflePlan(streams, selectedBytes, reducerCount, wrapRequest, locateSplits);
+    return new ShufflePlan(
+        streams, selectedBytes, reducerCount, wrapRequest, locateSplits, scheduling);
   }
 }

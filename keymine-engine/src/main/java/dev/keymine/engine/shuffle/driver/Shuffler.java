@@ -1,64 +1,53 @@
 package dev.keymine.engine.shuffle.driver;
 
-import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.driver.SendQueue;
+import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.shuffle.protocol.RetainRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.record.ShuffleKey;
+import dev.keymine.rpc.Request;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
-/**
- * Runs shuffles as waves that fit the reducers' memory. The next wave is sent while one is reduced,
- * and a fault repeats only those two.
- */
+/** Sizes and runs the shuffles of one job, several of which may run at once. Thread-safe. */
 public final class Shuffler {
-  /** The share of a worker's memory pool that one wave of one job may reserve. */
-  private static final double WAVE_MEMORY_SHARE = 0.25;
+  /** The share of a worker's memory pool that one task or wave is planned to reserve at most. */
+  private static final double MEMORY_SHARE = 0.25;
 
-  /** The same for the concurrent shuffles of all slots together. */
-  private static final double SLOTS_MEMORY_SHARE = 0.6;
+  private static final double SEQUENTIAL_MEMORY_SHARE = 0.4;
 
-  private static final int MIN_SLOT_COUNT = 3;
-  private static final int MAX_SLOT_COUNT = 8;
-
-  /** One region of a table that fits a single worker keeps about this many threads busy. */
-  private static final int THREADS_PER_SLOT = 4;
-
-  /** A wave that gives no reducer more than this share of its capacity is small. */
-  private static final double SMALL_WAVE_SHARE = 0.25;
-
-  /** The smallest memory pool that has room for the rounds of extra slots. */
-  private static final long MIN_EXTRA_SLOT_MEMORY_BYTES = 1L << 30;
-
-  private static final double SEQUENTIAL_WAVE_MEMORY_SHARE = 0.4;
-
-  /**
-   * The smallest memory pool in which two waves overlap. A smaller one cannot hold the senders'
-   * buffers of both.
-   */
+  /** The smallest memory pool that has the buffers of several shuffles or waves. */
   private static final long MIN_OVERLAP_MEMORY_BYTES = 32 << 20;
 
-  /** The most record bytes of one wave on one reducer, so that its largest group fits one array. */
+  /** The smallest memory pool that has the agree sets of twice as many shuffles. */
+  private static final long MIN_LARGE_MEMORY_BYTES = 1L << 30;
+
+  private static final int MIN_CONCURRENT_COUNT = 3;
+  private static final int MAX_CONCURRENT_COUNT = 8;
+
+  /** One region of a table that fits a single worker keeps about this many threads busy. */
+  private static final int THREADS_PER_SHUFFLE = 4;
+
+  /** A slice of one of 200 holders then has 240 KB, and a task takes about a second. */
+  private static final double TASK_BYTES_PER_THREAD = 12 << 20;
+
+  /** The most record bytes of one task, so that its largest group fits one array. */
   private static final double MAX_CAPACITY_BYTES = 4e9;
 
-  private static final int BUCKETS_PER_REDUCER = 32;
+  private static final int BUCKETS_PER_TASK = 32;
   private static final int MAX_BUCKET_COUNT = 1 << 16;
 
   /**
@@ -77,119 +66,61 @@ public final class Shuffler {
 
   private static final double MAX_RETAINED_BYTES = 12 << 20;
 
-  /** A retained table goes to further reducers once a wave has taken this long to reduce. */
+  /** A retained table goes to further reducers once a shuffle has taken this long to reduce. */
   private static final long MAX_LOCAL_REDUCE_NANOS = Duration.ofMillis(200).toNanos();
 
   /**
-   * The reducers double after a wave that took them this long, and twice as long as its sending.
+   * The reducers double after a shuffle that took each this long, and twice as long as loading its
+   * tasks.
    */
   private static final long MAX_REDUCE_NANOS = Duration.ofSeconds(3).toNanos();
-
-  /** The work of searching a region in a group grows with about this power of its size. */
-  private static final double REGION_WORK_EXPONENT = 1.35;
 
   /** A slower worker is a reducer only if the others are too few. */
   private static final double MIN_PREFERRED_SPEED = 0.7;
 
   private final ClusterSession session;
   private final Runnable saveProgress;
-  public final ReducerSpeeds speeds;
+  public final ReducerSpeeds speeds = new ReducerSpeeds();
+  private final ReducerPool pool = new ReducerPool();
 
-  /** From 1 for a slot, and 0 otherwise. */
-  private final int slotIndex;
+  /** By worker, the bytes of the encoding and the estimated bytes of all shuffles so far. */
+  private final Map<String, Double> assignedBytes = new ConcurrentHashMap<>();
 
-  private final int slotCount;
-
-  private final ReducerLoads loads;
-  private final double workExponent;
-
-  /** By worker, the bytes of the encoding and the estimated bytes of all waves so far. */
-  private final Map<String, Double> assignedBytes;
-
-  /** Shared by all slots. */
-  private final AtomicInteger minReducerCount;
-
+  private final AtomicInteger minReducerCount = new AtomicInteger(1);
   private volatile boolean reducesLocally;
 
-  /** {@code saveProgress} runs before each wave. */
+  /** {@code saveProgress} runs before each wave of {@link #runWaves}. */
   public Shuffler(ClusterSession session, Runnable saveProgress) {
     this.saveProgress = saveProgress;
     this.session = session;
-    speeds = new ReducerSpeeds();
-    assignedBytes = new ConcurrentHashMap<>();
-    minReducerCount = new AtomicInteger(1);
-    // The scheduler alone limits the waves outside slots.
-    loads = new ReducerLoads(1, Double.POSITIVE_INFINITY);
-    workExponent = 1;
-    slotIndex = 0;
-    slotCount = 0;
-  }
-
-  private Shuffler(
-      Shuffler parent, int slotIndex, int slotCount, ReducerLoads loads, double workExponent) {
-    session = parent.session;
-    speeds = parent.speeds;
-    assignedBytes = parent.assignedBytes;
-    minReducerCount = parent.minReducerCount;
-    this.loads = loads;
-    this.workExponent = workExponent;
-    saveProgress = () -> {};
-    this.slotIndex = slotIndex;
-    this.slotCount = slotCount;
   }
 
   /**
-   * Returns shufflers that share the memory of this one, each for a thread of its own. Such a
-   * <em>slot</em> has one wave at a time, and saves no progress.
+   * Returns how many shuffles should run at once. They hide each other's latency, and the later
+   * ones use the workers that the earlier ones leave idle.
    */
-  public List<Shuffler> createSlots() {
-    return createSlots(MIN_SLOT_COUNT, /* exponent= */ 1);
-  }
-
-  /**
-   * The same, with extra slots if memory allows. They hide the latency of small waves, and use the
-   * reducers that have finished their part of a large one.
-   */
-  public List<Shuffler> createExtraSlots() {
-    return createSlots(countExtraSlots(), /* exponent= */ 1);
-  }
-
-  /** The same, for reducers that search regions, whose work grows faster than a group's rows. */
-  public List<Shuffler> createRegionSlots() {
-    return createSlots(countExtraSlots(), REGION_WORK_EXPONENT);
-  }
-
-  private int countExtraSlots() {
-    return session.workers.getMinMemoryBudget().totalBytes() >= MIN_EXTRA_SLOT_MEMORY_BYTES
-        ? 2 * MIN_SLOT_COUNT
-        : MIN_SLOT_COUNT;
-  }
-
-  private List<Shuffler> createSlots(int minCount, double exponent) {
+  public int countConcurrentShuffles() {
+    if (!canOverlapWaves()) {
+      return 1;
+    }
     int threadCount =
         session.workers.listReducerIds().size() > 1 ? 0 : session.workers.getMaxThreadCount();
-    int count = Math.clamp(threadCount / THREADS_PER_SLOT, MIN_SLOT_COUNT, MAX_SLOT_COUNT);
-    ReducerLoads slotLoads =
-        new ReducerLoads(count, computeCapacityBytes(SLOTS_MEMORY_SHARE / count));
-    return IntStream.rangeClosed(1, canOverlapWaves() ? Math.max(count, minCount) : 1)
-        .mapToObj(index -> new Shuffler(this, index, count, slotLoads, exponent))
-        .toList();
+    boolean hasLargePools =
+        session.workers.getMinMemoryBudget().totalBytes() >= MIN_LARGE_MEMORY_BYTES;
+    return Math.clamp(
+        threadCount / THREADS_PER_SHUFFLE,
+        (hasLargePools ? 2 : 1) * MIN_CONCURRENT_COUNT,
+        MAX_CONCURRENT_COUNT);
   }
 
-  /** Returns the most record bytes that a reducer holds at once. */
+  /** Returns the most record bytes that a reducer is planned to hold at once. */
   public double getWaveCapacityBytes() {
     return Math.min((double) session.config.maxWaveBytes(), getMemoryCapacityBytes());
   }
 
+  /** Returns the record bytes of the largest task that every worker can hold. */
   public double getMemoryCapacityBytes() {
-    double share =
-        !canOverlapWaves()
-            ? SEQUENTIAL_WAVE_MEMORY_SHARE
-            : slotIndex > 0 ? SLOTS_MEMORY_SHARE / slotCount : WAVE_MEMORY_SHARE;
-    return computeCapacityBytes(share);
-  }
-
-  private double computeCapacityBytes(double share) {
+    double share = canOverlapWaves() ? MEMORY_SHARE : SEQUENTIAL_MEMORY_SHARE;
     return Math.min(
         MAX_CAPACITY_BYTES,
         session.workers.getMinMemoryBudget().totalBytes() * share / RecordLayout.MEMORY_FACTOR);
@@ -213,16 +144,17 @@ public final class Shuffler {
         new StreamPlan(
             new ShuffleKey(new int[0], new int[0], 0, 0), layout, List.of(), false, null);
     reducesLocally = true;
-    shuffleRows(
+    shuffleToOneReducer(
         new ShufflePlan(List.of(stream), new double[] {tableBytes}, 1),
-        wave -> {
-          wave.callAllReducers(reducer ->
+        task -> {
+          session.client.call(
+              task.workerId(),
               new RetainRows(
                   session.tag,
                   session.table.getDataId(),
-                  reducer.getInput(0),
-                  reducer.getRecordCount(0)));
-          session.placement.assignRetainedRows(wave.getReducerInput(0).getWorkerId());
+                  task.getInput(0),
+                  task.getRecordCount(0)));
+          session.placement.assignRetainedRows(task.workerId());
         });
     session.statistics.addCount("retained_tables", 1);
   }
@@ -243,27 +175,59 @@ public final class Shuffler {
     return (int) Math.clamp(count, 1, session.workers.listReducerIds().size());
   }
 
-  /**
-   * Returns enough buckets to balance the reducers of every wave, also of smaller waves on a retry.
-   */
+  /** Returns enough buckets for tasks of equal size, also for smaller ones after a refusal. */
   public int chooseBucketCount(double totalBytes, int reducerCount) {
-    double slotCount = Math.max(reducerCount, totalBytes / getWaveCapacityBytes());
-    return (int) Math.min(MAX_BUCKET_COUNT, (slotCount + 1) * BUCKETS_PER_REDUCER);
+    double taskCount = Math.max(reducerCount, totalBytes / computeMaxTaskBytes());
+    return (int) Math.min(MAX_BUCKET_COUNT, (taskCount + 1) * BUCKETS_PER_TASK);
+  }
+
+  /** Runs one pass over the tasks of {@code plan}; see {@link Stage#runTasks}. */
+  public <R> void shuffleRows(
+      ShufflePlan plan, Function<LoadedTask, R> process, Consumer<R> commit) {
+    try (Stage stage = openStage(plan)) {
+      stage.runPass(process, commit, /* isLast= */ true);
+    }
+  }
+
+  /** Sends each task of {@code plan} one request, and returns the replies. */
+  public <R> List<R> reduceRows(ShufflePlan plan, Function<LoadedTask, Request<R>> createRequest) {
+    List<R> replies = new ArrayList<>();
+    shuffleRows(
+        plan,
+        task -> session.client.call(task.workerId(), createRequest.apply(task)),
+        replies::add);
+    return replies;
   }
 
   /**
-   * Passes each wave of {@code plan} to {@code reduce}. If that throws, it is called again with the
-   * same rows, possibly in several waves.
+   * Passes the only bucket of {@code plan} to {@code reduce}. That is called again only after it
+   * has thrown, since a single task is never raced.
    */
-  public void shuffleRows(ShufflePlan plan, Consumer<Wave> reduce) {
-    runWaves(
+  public void shuffleToOneReducer(ShufflePlan plan, Consumer<LoadedTask> reduce) {
+    if (plan.bucketBytes().length != 1) {
+      throw new IllegalArgumentException(
+          "Expected one bucket, but got " + plan.bucketBytes().length);
+    }
+    shuffleRows(
         plan,
-        ShufflePlan::isEmpty,
-        (remainder, capacityBytes) -> startWave(remainder, capacityBytes, reduce),
-        slotIndex == 0 ? 2 : 1);
+        task -> {
+          reduce.accept(task);
+          return task;
+        },
+        _ -> {});
   }
 
-  /** Runs one shuffle of any kind, with at most {@code maxOpenCount} waves at once. */
+  /** Returns a stage for several passes, which the caller must close. */
+  public Stage openStage(ShufflePlan plan) {
+    session.statistics.countShuffle();
+    return new Stage(
+        session,
+        this,
+        pool,
+        new TaskSizing(plan, session.placement.getSplitsByWorker().size(), computeMaxTaskBytes()));
+  }
+
+  /** Runs one narrow shuffle, with at most {@code maxOpenCount} waves at once. */
   public <P> void runWaves(
       P plan, Predicate<P> isFinished, PendingWave.Starter<P> starter, int maxOpenCount) {
     session.statistics.countShuffle();
@@ -272,13 +236,18 @@ public final class Shuffler {
         .runWaves(isFinished, saveProgress);
   }
 
-  /** Returns whether the first wave of {@code plan} is large. */
-  private boolean isLarge(ShufflePlan plan) {
-    double reducerBytes =
-        Math.max(
-            plan.sumBytes() / plan.reducerCount(),
-            Arrays.stream(plan.bucketBytes()).max().orElse(0));
-    return reducerBytes > SMALL_WAVE_SHARE * getWaveCapacityBytes();
+  /** Tasks are cut for the median worker, and a smaller one takes a part of a task. */
+  private double computeMaxTaskBytes() {
+    List<WorkerCapacity> workers = new ArrayList<>(session.workers.getMembers());
+    workers.sort(Comparator.comparingLong(WorkerCapacity::memoryBytes));
+    long memoryBytes =
+        workers.isEmpty()
+            ? session.engineConfig.memoryBytes()
+            : workers.get(workers.size() / 2).memoryBytes();
+    return Math.min(
+        Math.min(
+            (double) session.config.maxWaveBytes(), Reducer.computeMaxTaskBytes(memoryBytes) / 1.5),
+        TASK_BYTES_PER_THREAD * session.workers.getMaxThreadCount());
   }
 
   /** Saves a checkpoint if one is due. */
@@ -300,75 +269,41 @@ public final class Shuffler {
     return ids;
   }
 
-  public boolean canOverlapWaves() {
+  private boolean canOverlapWaves() {
     return session.workers.getMinMemoryBudget().totalBytes() >= MIN_OVERLAP_MEMORY_BYTES;
   }
 
-  private void reduceWave(Wave wave, Consumer<Wave> reduce) {
-    long startNanos = System.nanoTime();
-    int streamCount =
-        session.statistics.measureTime("send_microseconds", wave::awaitReceipts).size();
-    long residentNanos = System.nanoTime();
-    reduce.accept(wave);
-    reducesLocally &= System.nanoTime() - residentNanos < MAX_LOCAL_REDUCE_NANOS;
-    if (wave.summarizeReducerMillis().getAverage() * 1e6
-        > Math.max(MAX_REDUCE_NANOS, 2 * (residentNanos - startNanos))) {
-      minReducerCount.accumulateAndGet(2 * wave.getReducerCount(), Math::max);
+  /** Adapts the reducers of later shuffles to the summed times of one pass's tasks. */
+  void recordPass(int reducerCount, long loadNanos, long processNanos) {
+    reducesLocally &= processNanos < MAX_LOCAL_REDUCE_NANOS;
+    if (processNanos > Math.max(reducerCount * MAX_REDUCE_NANOS, 2 * loadNanos)) {
+      minReducerCount.accumulateAndGet(2 * reducerCount, Math::max);
     }
-    if (wave.getReducerCount() > 1
-        && System.nanoTime() - startNanos >= ReducerSpeeds.MIN_MEASURED_NANOS) {
-      speeds.updateSpeeds(wave.measureReducers());
-    }
-    session.log.logDetail(() -> {
-      LongSummaryStatistics reducerMillis = wave.summarizeReducerMillis();
-      return "wave slot=%d send_ms=%d streams=%d records=%d reducers=%d wait_ms=%d reduce_ms=%d reducer_mean_ms=%.0f reducer_max_ms=%d"
-          .formatted(
-              slotIndex,
-              wave.getSendMillis(),
-              streamCount,
-              IntStream.range(0, wave.getReducerCount()).mapToLong(wave::countRecords).sum(),
-              wave.getReducerCount(),
-              (residentNanos - startNanos) / 1_000_000,
-              (System.nanoTime() - residentNanos) / 1_000_000,
-              reducerMillis.getAverage(),
-              reducerMillis.getMax());
-    });
   }
 
-  private PendingWave<ShufflePlan> startWave(
-      ShufflePlan plan, double capacityBytes, Consumer<Wave> reduce) {
-    Wave wave =
-        Futures.callWithPermits(loads.admissionPermit, 1, () -> admitWave(plan, capacityBytes));
-    return new PendingWave<>(
-        wave.getRemainder(), wave.getMaxBytes(), () -> reduceWave(wave, reduce), wave::close);
+  /** Returns the workers of which a shuffle may use {@code count}, the preferred ones first. */
+  List<WorkerCapacity> listReducers(int count) {
+    Map<String, WorkerCapacity> workers = new HashMap<>();
+    workers.put(
+        session.driverId,
+        new WorkerCapacity(
+            session.driverId,
+            session.engineConfig.threadCount(),
+            session.engineConfig.memoryBytes()));
+    session
+        .workers
+        .listReachableWorkers()
+        .forEach(worker -> workers.put(worker.workerId(), worker));
+    List<WorkerCapacity> reducers = new ArrayList<>();
+    for (String id : rankReducers(count, Set.of())) {
+      if (workers.containsKey(id)) {
+        reducers.add(workers.get(id));
+      }
+    }
+    return reducers;
   }
 
-  private Wave admitWave(ShufflePlan plan, double capacityBytes) {
-    int count = plan.reducerCount();
-    double reducerBytes = plan.sumBytes() / count;
-    Set<String> availableIds =
-        loads.awaitAvailableWorkers(
-            listReducerPool(count), count, reducerBytes / Math.ceil(reducerBytes / capacityBytes));
-    List<String> reducerIds = new ArrayList<>(chooseReducers(count, availableIds));
-    if (!Collections.disjoint(reducerIds, availableIds)) {
-      reducerIds.retainAll(availableIds);
-    }
-    WaveAssignment assignment =
-        WaveAssignment.create(
-            plan.bucketBytes(),
-            workExponent,
-            new WaveAssignment.Reducers(
-                reducerIds, speeds.computeShares(reducerIds), loads.estimateBacklogs(reducerIds)),
-            capacityBytes);
-    for (int i = 0; i < reducerIds.size(); i++) {
-      addAssignedBytes(reducerIds.get(i), assignment.reducerBytes()[i]);
-    }
-    SendQueue.Ticket ticket =
-        isLarge(plan) ? session.stages.sendQueue.enqueueStage() : SendQueue.Ticket.UNQUEUED;
-    return new Wave(session, plan, assignment, ticket, slotIndex, loads);
-  }
-
-  /** Records that a wave will send about {@code bytes} to {@code workerId}. */
+  /** Records that a shuffle will send about {@code bytes} to {@code workerId}. */
   public void addAssignedBytes(String workerId, double bytes) {
     assignedBytes.put(workerId, getAssignedBytes(workerId) + bytes);
   }
@@ -383,8 +318,13 @@ public final class Shuffler {
    * {@code preferredIds} precede the others, and slow workers come last.
    */
   public List<String> chooseReducers(int count, Set<String> preferredIds) {
+    List<String> ids = rankReducers(count, preferredIds);
+    return List.copyOf(ids.subList(0, Math.min(count, ids.size())));
+  }
+
+  private List<String> rankReducers(int count, Set<String> preferredIds) {
     List<String> ids = new ArrayList<>(listReducerPool(count));
-    // Other slots change both while this one sorts.
+    // Other threads change both while this one sorts.
     Map<String, Double> bytesById = new HashMap<>();
     Set<String> slowIds = new HashSet<>();
     for (String id : ids) {
@@ -397,6 +337,6 @@ public final class Shuffler {
         Comparator.<String, Boolean>comparing(slowIds::contains)
             .thenComparing(id -> !preferredIds.contains(id))
             .thenComparing(id -> bytesById.getOrDefault(id, 0.0)));
-    return List.copyOf(ids.subList(0, Math.min(count, ids.size())));
+    return ids;
   }
 }

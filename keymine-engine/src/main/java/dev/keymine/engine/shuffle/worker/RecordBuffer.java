@@ -6,26 +6,23 @@ import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.rpc.ByteSlice;
 import java.util.Arrays;
 
-/**
- * Records for all reducers, which are sorted by reducer only when they are flushed. A sender thus
- * needs one buffer, however many reducers there are.
- */
+/** Records of all ranges, which are sorted by range only when they are flushed. */
 final class RecordBuffer {
 
   private static final int SCATTER_BLOCK_SIZE = 1024;
 
   private final RecordLayout layout;
-  private final int reducerCount;
+  private final int rangeCount;
 
   /** Word-major, so that packing a column is a vectorizable loop. */
   private final long[][] words;
 
-  private short[] reducers = {};
+  private short[] ranges = {};
   private int size;
 
-  RecordBuffer(RecordLayout layout, int reducerCount) {
+  RecordBuffer(RecordLayout layout, int rangeCount) {
     this.layout = layout;
-    this.reducerCount = reducerCount;
+    this.rangeCount = rangeCount;
     words = new long[layout.getWordCount()][0];
   }
 
@@ -36,69 +33,67 @@ final class RecordBuffer {
   /**
    * Appends the selected rows, merged if the layout has a row count, and returns the records added.
    */
-  int append(RowSelection rows, ShuffleKey key, short[] reducerByBucket) {
+  int append(RowSelection rows, ShuffleKey key, short[] rangeByBucket) {
     int count = rows.getRowCount();
-    if (size + count > reducers.length) {
-      reducers = Arrays.copyOf(reducers, Math.max(size + count, size * 2));
-      Arrays.setAll(words, w -> Arrays.copyOf(words[w], reducers.length));
+    if (size + count > ranges.length) {
+      ranges = Arrays.copyOf(ranges, Math.max(size + count, size * 2));
+      Arrays.setAll(words, w -> Arrays.copyOf(words[w], ranges.length));
     }
-    if (reducerCount > 1) {
-      routeRecords(rows.getKeys(), count, key, reducerByBucket);
+    if (rangeCount > 1) {
+      routeRecords(rows.getKeys(), count, key, rangeByBucket);
     }
     layout.packCodes(rows, words, size);
     int start = size;
     size =
         layout.hasRowCount()
-            ? RowCountMerger.removeRepeats(words, reducers, size, size + count)
+            ? RowCountMerger.removeRepeats(words, ranges, size, size + count)
             : size + count;
     return size - start;
   }
 
-  /** Empties the buffer into one slice for each reducer. */
-  ByteSlice[] flush() {
+  /** Empties the buffer into one run. */
+  SortedRun flush() {
     int recordBytes = layout.getByteCount();
     int[] positions =
-        reducerCount == 1 ? new int[] {size * recordBytes} : sumBytesByReducer(recordBytes);
-    byte[] data = new byte[size * recordBytes + reducerCount * ByteSlice.PADDING_BYTES];
-    ByteSlice[] slices = new ByteSlice[reducerCount];
-    int offset = 0;
-    for (int reducer = 0; reducer < reducerCount; reducer++) {
-      slices[reducer] = new ByteSlice(data, offset, positions[reducer]);
-      positions[reducer] = offset;
-      offset += slices[reducer].length() + ByteSlice.PADDING_BYTES;
+        rangeCount == 1 ? new int[] {size * recordBytes} : sumBytesByRange(recordBytes);
+    byte[] data = new byte[size * recordBytes + rangeCount * ByteSlice.PADDING_BYTES];
+    int[] offsets = new int[rangeCount + 1];
+    for (int range = 0; range < rangeCount; range++) {
+      offsets[range + 1] = offsets[range] + positions[range] + ByteSlice.PADDING_BYTES;
+      positions[range] = offsets[range];
     }
     int[] targets = new int[SCATTER_BLOCK_SIZE];
     for (int start = 0; start < size; start += SCATTER_BLOCK_SIZE) {
       int count = Math.min(SCATTER_BLOCK_SIZE, size - start);
-      assignTargets(reducers, start, count, recordBytes, positions, targets);
+      assignTargets(ranges, start, count, recordBytes, positions, targets);
       // A record's last word overlaps the next record, whose first word must be written later.
       for (int w = words.length - 1; w >= 0; w--) {
         scatterWords(words[w], start, count, targets, w * Long.BYTES, data);
       }
     }
     size = 0;
-    return slices;
+    return new SortedRun(data, offsets, ByteSlice.PADDING_BYTES);
   }
 
-  private void routeRecords(long[] keys, int count, ShuffleKey key, short[] reducerByBucket) {
+  private void routeRecords(long[] keys, int count, ShuffleKey key, short[] rangeByBucket) {
     for (int i = 0; i < count; i++) {
-      reducers[size + i] = reducerByBucket[key.getBucket(keys[i], reducerByBucket.length)];
+      ranges[size + i] = rangeByBucket[key.getBucket(keys[i], rangeByBucket.length)];
     }
   }
 
-  private int[] sumBytesByReducer(int recordBytes) {
-    int[] byteCounts = new int[reducerCount];
+  private int[] sumBytesByRange(int recordBytes) {
+    int[] byteCounts = new int[rangeCount];
     for (int i = 0; i < size; i++) {
-      byteCounts[reducers[i]] += recordBytes;
+      byteCounts[ranges[i]] += recordBytes;
     }
     return byteCounts;
   }
 
   private static void assignTargets(
-      short[] reducers, int start, int count, int recordBytes, int[] positions, int[] targets) {
+      short[] ranges, int start, int count, int recordBytes, int[] positions, int[] targets) {
     for (int i = 0; i < count; i++) {
-      targets[i] = positions[reducers[start + i]];
-      positions[reducers[start + i]] += recordBytes;
+      targets[i] = positions[ranges[start + i]];
+      positions[ranges[start + i]] += recordBytes;
     }
   }
 

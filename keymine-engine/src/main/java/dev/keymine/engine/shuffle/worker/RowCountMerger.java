@@ -10,7 +10,7 @@ final class RowCountMerger {
   private RowCountMerger() {}
 
   /** Compacts a range of word-major records, and returns its new end. */
-  static int removeRepeats(long[][] words, short[] reducers, int start, int end) {
+  static int removeRepeats(long[][] words, short[] ranges, int start, int end) {
     // A slot holds one more than the index of a kept record.
     int[] slots = new int[Integer.highestOneBit(end - start + 1) * 4];
     int keptEnd = start;
@@ -27,7 +27,7 @@ final class RowCountMerger {
         for (long[] word : words) {
           word[keptEnd] = word[i];
         }
-        reducers[keptEnd] = reducers[i];
+        ranges[keptEnd] = ranges[i];
         slots[slot] = ++keptEnd;
       }
       words[0][slots[slot] - 1]++;

@@ -6,94 +6,116 @@ import dev.keymine.engine.encoding.worker.EncodingOperators;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.scope.ScopeOperators;
-import dev.keymine.engine.shuffle.protocol.CloseExchange;
 import dev.keymine.engine.shuffle.protocol.FindRows;
-import dev.keymine.engine.shuffle.protocol.OpenExchange;
-import dev.keymine.engine.shuffle.protocol.PushBlock;
-import dev.keymine.engine.shuffle.protocol.ReadReduceTime;
-import dev.keymine.engine.shuffle.protocol.RelayBlocks;
+import dev.keymine.engine.shuffle.protocol.LoadTask;
+import dev.keymine.engine.shuffle.protocol.PackRows;
+import dev.keymine.engine.shuffle.protocol.PullSlice;
+import dev.keymine.engine.shuffle.protocol.ReleaseLease;
 import dev.keymine.engine.shuffle.protocol.RetainRows;
 import dev.keymine.engine.shuffle.protocol.SampleRows;
-import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.rpc.Relay;
 import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The worker's side of sampling and shuffling. */
 public final class ShuffleOperators {
   private final WorkerContext context;
   private final ScopeOperators scopes;
+  private final OutputMemory outputMemory;
 
   public ShuffleOperators(WorkerContext context, EncodingOperators encodings) {
     this.context = context;
     scopes = new ScopeOperators(context, encodings);
+    outputMemory = new OutputMemory(context.memory());
   }
 
   public void registerHandlers(RequestRouter router) {
-    router.registerAction(OpenExchange.class, this::openExchange);
-    router.register(SendRows.class, this::sendRows);
-    router.registerAction(PushBlock.class, this::receiveBlock);
+    router.register(PackRows.class, this::packRows);
+    router.register(PullSlice.class, this::readPage);
     Relay relay = new Relay(context.transport());
     router.register(
-        RelayBlocks.class, request -> relay.forwardAll(request.reducerIds(), request.blocks()));
-    router.register(
-        ReadReduceTime.class,
-        request -> getExchange(context, request.tag(), request.exchangeId()).getReduceNanos());
-    router.registerAction(CloseExchange.class, this::closeExchange);
+        PullSlice.Relayed.class,
+        envelope -> relay.forwardThrottled(envelope.holderId(), envelope.request()));
+    router.registerAction(LoadTask.class, this::loadTask);
+    router.registerAction(ReleaseLease.class, this::releaseLease);
     router.registerAction(RetainRows.class, this::retainRows);
     router.register(SampleRows.class, this::sampleRows);
     router.register(FindRows.class, this::findRows);
     scopes.registerHandlers(router);
   }
 
-  /** Returns an open exchange, or throws {@code STATE_LOST}. */
-  public static Exchange getExchange(WorkerContext context, JobTag tag, long exchangeId) {
-    return context.jobs().get(tag, new Exchange.Key(exchangeId), Exchange.class);
-  }
-
-  private void openExchange(OpenExchange request) {
-    LongIndex openIds = new LongIndex(request.openIds());
-    context
-        .jobs()
-        .releaseIf(
-            request.tag(),
-            key ->
-                key instanceof Exchange.Key earlier
-                    && earlier.exchangeId() < request.exchangeId()
-                    && openIds.find(earlier.exchangeId()) < 0);
-    context
-        .jobs()
-        .getOrCreate(
-            request.tag(),
-            new Exchange.Key(request.exchangeId()),
-            Exchange.class,
-            () -> new Exchange(context.getMemory(request.tag())))
-        .reserve(request.expectedBytes());
-  }
-
-  private SendRows.Receipt sendRows(SendRows request) {
-    return sendChunks(
-        request, listChunks(request.tag(), request.encodingId(), request.shardIndexes()));
+  /** Returns the records of a loaded task, or throws {@code STATE_LOST}. */
+  public static TaskRecords getTaskRecords(WorkerContext context, JobTag tag, long taskId) {
+    return context.jobs().get(tag, new LeaseKey(taskId), TaskRecords.class);
   }
 
   /** Executes {@code request} on {@code chunks} in place of its shards. */
-  public SendRows.Receipt sendChunks(SendRows request, List<Chunk> chunks) {
-    return new RowSender(context, request, chunks).sendRows();
+  public PackRows.Receipt packChunks(PackRows request, List<Chunk> chunks) {
+    return openOutput(
+        request, output -> new RowPacker(context, request, chunks, output).packRows());
   }
 
-  private void receiveBlock(PushBlock block) {
-    getExchange(context, block.tag(), block.exchangeId()).add(block);
+  /** Answers {@code request}. Unless its output exists, {@code pack} adds the runs. */
+  public PackRows.Receipt openOutput(
+      PackRows request, Function<StageOutput, List<PackRows.StreamReceipt>> pack) {
+    releaseClosedLeases(request.tag(), request.stageId(), request.openIds());
+    return context
+        .jobs()
+        .getOrCreate(
+            request.tag(),
+            new LeaseKey(request.stageId()),
+            HolderStage.class,
+            () -> new HolderStage(context, outputMemory))
+        .openOutput(request.shardIndexes(), pack);
   }
 
-  private void closeExchange(CloseExchange request) {
-    context.jobs().releaseIf(request.tag(), new Exchange.Key(request.exchangeId())::equals);
+  private PackRows.Receipt packRows(PackRows request) {
+    return packChunks(
+        request, listChunks(request.tag(), request.encodingId(), request.shardIndexes()));
+  }
+
+  private PullSlice.Page readPage(PullSlice request) {
+    return context
+        .jobs()
+        .get(request.tag(), new LeaseKey(request.stageId()), HolderStage.class)
+        .readPage(request);
+  }
+
+  private void loadTask(LoadTask request) {
+    releaseClosedLeases(request.tag(), request.taskId(), request.openIds());
+    TaskRecords records =
+        context
+            .jobs()
+            .getOrCreate(
+                request.tag(),
+                new LeaseKey(request.taskId()),
+                TaskRecords.class,
+                () -> new TaskRecords(context.getMemory(request.tag())));
+    new TaskLoader(context, request, records).loadSlices();
+  }
+
+  private void releaseLease(ReleaseLease request) {
+    context.jobs().releaseIf(request.tag(), new LeaseKey(request.leaseId())::equals);
+  }
+
+  private void releaseClosedLeases(JobTag tag, long leaseId, long[] openIds) {
+    LongIndex open = new LongIndex(openIds);
+    context
+        .jobs()
+        .releaseIf(
+            tag,
+            key ->
+                key instanceof LeaseKey earlier
+                    && earlier.leaseId() < leaseId
+                    && open.find(earlier.leaseId()) < 0);
   }
 
   private void retainRows(RetainRows request) {
     long[] records =
-        getExchange(context, request.tag(), request.input().exchangeId())
+        getTaskRecords(context, request.tag(), request.input().taskId())
             .getPartitions(
                 request.input(), request.recordCount(), 1, context.getCompute(request.tag()))[0];
     var _ =

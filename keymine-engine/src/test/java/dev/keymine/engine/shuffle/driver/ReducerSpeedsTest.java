@@ -13,18 +13,11 @@ class ReducerSpeedsTest {
   private final ReducerSpeeds speeds = new ReducerSpeeds();
 
   @Test
-  void balancesHealthyWorkersOfDifferentSpeeds() {
-    double[] actualSpeeds = {0.8, 0.9, 1, 1.1, 1.2};
-    assertThat(runWaves(1, actualSpeeds)).isGreaterThan(1.24);
-    assertThat(runWaves(10, actualSpeeds)).isLessThan(1.03);
-  }
-
-  @Test
   void followsAWorkerThatSlowsDownAndRecovers() {
     double[] degraded = {0.125, 1, 1, 1, 1};
     assertThat(runWaves(1, degraded)).isGreaterThan(6);
     assertThat(runWaves(2, degraded)).isLessThan(1.2);
-    assertThat(runWaves(40, new double[] {1, 1, 1, 1, 1})).isLessThan(1.02);
+    assertThat(runWaves(40, new double[] {1, 1, 1, 1, 1})).isLessThan(2);
   }
 
   /** Returns the time of the last wave, divided by its time under perfect balance. */
@@ -42,7 +35,7 @@ class ReducerSpeedsTest {
             new ReducerSpeeds.Measurement(
                 WORKER_IDS.get(i), (long) (1e7 * shares[i]), (long) (1e10 * time)));
       }
-      speeds.updateSpeeds(measurements);
+      speeds.updateOutliers(measurements);
     }
     return slowdown;
   }

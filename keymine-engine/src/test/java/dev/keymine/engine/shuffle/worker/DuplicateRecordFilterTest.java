@@ -31,7 +31,6 @@ class DuplicateRecordFilterTest {
     StreamInput input =
         new StreamInput(
             1,
-            new long[0],
             0,
             new ShuffleKey(new int[0], new int[0], 0, 0),
             RecordLayout.create(0, new int[] {0, 1}, new int[] {50, 50}),

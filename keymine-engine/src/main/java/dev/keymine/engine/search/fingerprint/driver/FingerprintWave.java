@@ -4,7 +4,6 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
-import dev.keymine.engine.driver.SendQueue;
 import dev.keymine.engine.driver.StageRunner;
 import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.job.ScanReceipt;
@@ -84,12 +83,12 @@ final class FingerprintWave {
   FingerprintWave checkRanges() {
     long startNanos = System.nanoTime();
     Map<String, int[]> splitIdsByWorker = session.placement.getSplitsByWorker();
-    try (JobLeases.WaveLease lease =
-        session.leases.openWave(id -> new ReleaseFingerprints(session.tag, id))) {
+    try (JobLeases.Lease lease =
+        session.leases.openLease(id -> new ReleaseFingerprints(session.tag, id))) {
       List<CheckFingerprints.Sender> senders = sortRecords(lease, splitIdsByWorker);
       long sortedNanos = System.nanoTime();
       if (splitIdsByWorker.size() > 1) {
-        compareRecords(lease.waveId, senders, splitIdsByWorker.keySet());
+        compareRecords(lease.id, senders, splitIdsByWorker.keySet());
       }
       logWave(startNanos, sortedNanos);
     }
@@ -110,14 +109,13 @@ final class FingerprintWave {
 
   /** A single sender finds all conflicts itself, keeps no records, and has no backup. */
   private List<CheckFingerprints.Sender> sortRecords(
-      JobLeases.WaveLease lease, Map<String, int[]> splitIdsByWorker) {
+      JobLeases.Lease lease, Map<String, int[]> splitIdsByWorker) {
     boolean keepsRecords = splitIdsByWorker.size() > 1;
     List<FingerprintPlan> plans = new ArrayList<>();
     ranges.forEach(range -> plans.add(range.plan));
     Queue<SenderReceipt> receipts = new ConcurrentLinkedQueue<>();
     session.stages.scanTable(
         splitIdsByWorker,
-        SendQueue.Ticket.UNQUEUED,
         (workerId, shardIndexes) -> {
           if (keepsRecords) {
             lease.addWorker(workerId);
@@ -125,7 +123,7 @@ final class FingerprintWave {
           SortFingerprints request =
               new SortFingerprints(
                   session.tag,
-                  lease.waveId,
+                  lease.id,
                   lease.openIds,
                   session.table.getDataId(),
                   shardIndexes,

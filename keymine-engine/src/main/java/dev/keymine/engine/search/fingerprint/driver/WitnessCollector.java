@@ -1,14 +1,14 @@
 package dev.keymine.engine.search.fingerprint.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.search.region.round.RegionRounds;
 import dev.keymine.engine.search.region.round.RegionTask;
-import dev.keymine.engine.search.region.round.WaveSearch;
+import dev.keymine.engine.search.region.round.SetCollector;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.ShuffleSlots;
 import dev.keymine.engine.search.state.StreamFactory;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
-import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.kernel.region.RoundTask;
@@ -18,6 +18,8 @@ import dev.keymine.lattice.ItemBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** Shuffles the whole rows of conflicting fingerprints, and adds their agree sets to the cover. */
@@ -29,7 +31,7 @@ final class WitnessCollector {
 
   private static final int MAX_CONCURRENT_ROUND_COUNT = 8;
 
-  /** A round reserves a few MB for each thread, and two waves may hold half of the pool. */
+  /** A round reserves a few MB for each thread, and tasks may hold half of the pool. */
   private static final long POOL_BYTES_PER_ROUND_THREAD = 32 << 20;
 
   private final ClusterSession session;
@@ -54,8 +56,7 @@ final class WitnessCollector {
       List<Conflicts> batch =
           conflicts.subList(start, Math.min(start + MAX_STREAM_COUNT, conflicts.size()));
       session.statistics.addCount("suspect_checks", batch.size());
-      boolean[] truncated = new boolean[batch.size()];
-      shuffler.shuffleRows(planShuffle(batch), wave -> compareRows(batch, wave, truncated));
+      boolean[] truncated = compareRows(batch);
       for (int i = 0; i < truncated.length; i++) {
         if (!truncated[i] && !batch.get(i).check.hasOverflowed()) {
           state.addDecided(batch.get(i).item);
@@ -95,26 +96,58 @@ final class WitnessCollector {
     return new ShufflePlan(plans, bucketBytes, reducerCount);
   }
 
-  private void compareRows(List<Conflicts> batch, Wave wave, boolean[] truncated) {
+  /** Returns, by item, whether a conflicting row was left out or not searched to the end. */
+  private boolean[] compareRows(List<Conflicts> batch) {
+    ShufflePlan plan = planShuffle(batch);
+    SetCollector collector = new SetCollector(session, state);
+    // By the index of a stream, or by its complement if the rows are only a sample.
+    Map<Integer, RegionRounds> rounds = new ConcurrentHashMap<>();
     long poolBytesPerThread =
         session.workers.getMinMemoryBudget().totalBytes() / session.workers.getMaxThreadCount();
-    List<Boolean> finished =
-        ShuffleSlots.mapConcurrently(
-            IntStream.range(0, batch.size()).boxed().toList(),
-            Math.clamp(
-                poolBytesPerThread / POOL_BYTES_PER_ROUND_THREAD, 1, MAX_CONCURRENT_ROUND_COUNT),
-            stream -> {
-              Item item = batch.get(stream).item;
-              boolean sampled =
-                  batch.get(stream).check.hasOverflowed()
-                      || wave.awaitReceipts().get(stream).truncated();
-              return new WaveSearch(
-                      session, state, wave, stream, streams.getWideColumns(item.lhs()))
-                  .trySearchTask(createTask(item), choosePlanningWorkLimit(sampled));
-            });
-    for (int stream = 0; stream < batch.size(); stream++) {
-      truncated[stream] |= wave.awaitReceipts().get(stream).truncated() || !finished.get(stream);
+    int concurrency =
+        Math.clamp(poolBytesPerThread / POOL_BYTES_PER_ROUND_THREAD, 1, MAX_CONCURRENT_ROUND_COUNT);
+    List<Integer> streamIndexes = IntStream.range(0, batch.size()).boxed().toList();
+    boolean[] truncated = new boolean[batch.size()];
+    try {
+      shuffler.shuffleRows(
+          plan,
+          task ->
+              ShuffleSlots.mapConcurrently(
+                  streamIndexes,
+                  concurrency,
+                  stream -> {
+                    Conflicts conflicts = batch.get(stream);
+                    boolean sampled = conflicts.check.hasOverflowed() || task.truncated()[stream];
+                    return rounds
+                            .computeIfAbsent(
+                                sampled ? ~stream : stream,
+                                _ -> createRounds(collector, plan, stream, conflicts.item, sampled))
+                            .trySearchRows(task)
+                        && !task.truncated()[stream];
+                  }),
+          finished -> {
+            collector.flushSets();
+            streamIndexes.forEach(stream -> truncated[stream] |= !finished.get(stream));
+          });
+    } finally {
+      rounds.values().forEach(RegionRounds::close);
     }
+    return truncated;
+  }
+
+  private RegionRounds createRounds(
+      SetCollector collector, ShufflePlan plan, int streamIndex, Item item, boolean sampled) {
+    return new RegionRounds(
+        session,
+        state,
+        collector,
+        createTask(item),
+        new RegionRounds.Input(
+            streamIndex,
+            plan.streams().get(streamIndex),
+            streams.getWideColumns(item.lhs()),
+            plan.reducerCount(),
+            choosePlanningWorkLimit(sampled)));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.keymine.engine.search.level.driver;
 
 import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.kernel.level.CandidateResult;
 import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,12 @@ final class AgreeSetBuffer {
     this.state = state;
   }
 
+  /** Takes over the agree sets of {@code reply}, and records their rows. Thread-safe. */
+  void addReply(CandidateResult reply) {
+    state.recordWitnesses(reply.witnesses());
+    addSets(reply.reports());
+  }
+
   /** Takes over the word-major {@code agreeSets}. Thread-safe. */
   void addSets(long[][] agreeSets) {
     if (queueBatch(agreeSets) > Math.min(MAX_SET_COUNT, state.getBatchSize())) {
@@ -29,7 +36,7 @@ final class AgreeSetBuffer {
 
   /**
    * The cover has all sets on return, unless another thread adds or flushes any. After a failure
-   * this buffer has them again, because a retry repeats only the current wave.
+   * this buffer has them again, because a retry repeats only the current task.
    */
   void flushSets() {
     List<long[][]> taken = new ArrayList<>();

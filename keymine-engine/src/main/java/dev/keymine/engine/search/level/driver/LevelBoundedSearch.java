@@ -5,9 +5,9 @@ import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.ShuffleSlots;
 import dev.keymine.engine.search.state.StreamFactory;
+import dev.keymine.engine.shuffle.driver.LoadedTask;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
-import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.lattice.Item;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -148,13 +148,13 @@ public final class LevelBoundedSearch {
         return;
       }
     }
-    rows.shuffleWholeRows(
+    rows.shuffleToOneReducer(
         new RouteShuffler.Rows(List.of(route), new double[] {rowCount}),
-        wave -> searchResidentRows(wave, hasAllRows));
+        task -> searchResidentRows(task, hasAllRows));
   }
 
-  private void searchResidentRows(Wave wave, boolean hasAllRows) {
-    long rowCount = wave.getReducerInput(0).getRecordCount(0);
+  private void searchResidentRows(LoadedTask task, boolean hasAllRows) {
+    long rowCount = task.getRecordCount(0);
     int shift = 0;
     while (rowCount >> (shift + ROW_GROWTH_BITS) >= MIN_ROUND_ROW_COUNT) {
       shift += ROW_GROWTH_BITS;
@@ -162,11 +162,13 @@ public final class LevelBoundedSearch {
     for (; hasCandidates() && (shift >= 0 || hasAllRows); shift -= ROW_GROWTH_BITS) {
       boolean decides = hasAllRows && shift <= 0;
       Route route = createRoot();
-      WaveChecker checker =
+      CandidateChecker checker =
           search.createChecker(
               route, decides ? RouteSearch.FINAL_PAIR_LIMIT : RouteSearch.PILOT_PAIR_LIMIT);
-      checker.collectAgreeSets(
-          wave, shift <= 0 ? Integer.MAX_VALUE : (int) (rowCount >> shift), agreeSets);
+      int maxRowCount = shift <= 0 ? Integer.MAX_VALUE : (int) (rowCount >> shift);
+      checker.addReplies(
+          checker.checkTask(task, 1, maxRowCount, checker.createAgreeSetReport()),
+          agreeSets::addReply);
       if (decides) {
         session.statistics.countCandidates(route.candidates().size());
         lister.setUndecided(search.listUndecided(route, checker));
@@ -211,10 +213,10 @@ public final class LevelBoundedSearch {
   }
 
   private <T, R> List<R> runOnSlots(List<T> inputs, BiFunction<RouteSearch, T, R> step) {
-    return ShuffleSlots.mapOnSlots(
-        shuffler.createExtraSlots(),
+    return ShuffleSlots.mapConcurrently(
         inputs,
-        (slot, input) -> step.apply(createSearch(slot), input));
+        shuffler.countConcurrentShuffles(),
+        input -> step.apply(createSearch(shuffler), input));
   }
 
   private RouteSearch createSearch(Shuffler slot) {

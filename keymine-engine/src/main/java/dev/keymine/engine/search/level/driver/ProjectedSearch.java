@@ -5,8 +5,9 @@ import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
-import dev.keymine.engine.shuffle.driver.Wave;
+import dev.keymine.engine.shuffle.driver.Stage;
 import dev.keymine.kernel.level.CandidateResult;
+import dev.keymine.kernel.level.CandidateTask;
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.lattice.ColumnSet;
@@ -29,7 +30,7 @@ final class ProjectedSearch {
 
   private static final int MIN_TRIAL_PAIR_LIMIT = 64;
 
-  /** The most candidate pairs of a candidate on one reducer. */
+  /** The most candidate pairs of a candidate in one task. */
   private static final int CANDIDATE_PAIR_LIMIT = 1 << 17;
 
   /** The CPU time and the whole rows of a candidate pair, as bytes of network. */
@@ -87,34 +88,38 @@ final class ProjectedSearch {
             * (CANDIDATE_PAIR_BYTES + FILTER_BYTES_PER_CANDIDATE_PAIR * senderCount * senderCount)
             / Arrays.stream(pilot.rowCounts()).sum();
     Projection exact = createExactProjection();
-    int[] widths = new int[exact.widths().length];
-    shuffler.shuffleWholeRows(
-        pilot,
-        wave -> {
-          Projection planned =
-              new ProjectionPlanner(basis, exact)
-                  .planProjection(
-                      state.space.selectivityBits(),
-                      projection -> sampleCandidatePairs(wave, projection, bitsPerCandidatePair));
-          Arrays.setAll(widths, column -> Math.max(widths[column], planned.widths()[column]));
-        });
-    session.log.logDetail(
-        () -> "projection route=%s widths=%s".formatted(route.columns(), Arrays.toString(widths)));
-    return Double.isInfinite(bitsPerCandidatePair)
-        ? exact
-        : new Projection(widths, exact.codeBits());
+    if (Double.isInfinite(bitsPerCandidatePair)) {
+      return exact;
+    }
+    try (Stage stage = shuffler.openStage(pilot)) {
+      Projection planned =
+          new ProjectionPlanner(basis, exact)
+              .planProjection(
+                  state.space.selectivityBits(),
+                  projection -> sampleCandidatePairs(stage, projection, bitsPerCandidatePair));
+      session.log.logDetail(() ->
+          "projection route=%s widths=%s"
+              .formatted(route.columns(), Arrays.toString(planned.widths())));
+      return planned;
+    }
   }
 
   private List<ProjectionPlanner.CandidatePair> sampleCandidatePairs(
-      Wave wave, Projection projection, double bitsPerCandidatePair) {
+      Stage stage, Projection projection, double bitsPerCandidatePair) {
     int pairLimit =
         (int)
             Math.max(
                 MIN_TRIAL_PAIR_LIMIT,
-                MAX_COUNTED_BITS / bitsPerCandidatePair / Math.sqrt(wave.getReducerCount()));
-    WaveChecker checker = createChecker(basis.candidates(), wideColumns, projection, pairLimit);
+                MAX_COUNTED_BITS / bitsPerCandidatePair / Math.sqrt(stage.getReducerCount()));
+    CandidateChecker checker =
+        createChecker(basis.candidates(), wideColumns, projection, pairLimit);
     List<ProjectionPlanner.CandidatePair> candidatePairs = new ArrayList<>();
-    for (CandidateResult.Difference pair : checker.sampleDifferences(wave, basis.candidates())) {
+    List<CandidateResult.Difference> pairs = new ArrayList<>();
+    checker.checkStage(
+        stage,
+        checker.createDifferenceReport(basis.candidates()),
+        reply -> pairs.addAll(reply.differences()));
+    for (CandidateResult.Difference pair : pairs) {
       Item item = basis.candidates().get(pair.candidate());
       double costBits =
           checker.getAbandonedRhs().containsKey(pair.candidate())
@@ -134,7 +139,7 @@ final class ProjectedSearch {
   Outcome findCandidatePairs(double[] rowCounts, Projection projection) {
     session.statistics.addCount("projected_routes", 1);
     ColumnSet columns = projection.retainCompared(wideColumns);
-    WaveChecker checker =
+    CandidateChecker checker =
         createChecker(basis.candidates(), columns, projection, CANDIDATE_PAIR_LIMIT);
     int[] bits = columns.toArray();
     ColumnSet keyColumns =
@@ -149,10 +154,15 @@ final class ProjectedSearch {
                     Hashes.mixBits(seed)))
             .toList();
     SetList values = new SetList(keys.size());
-    shuffler.shuffleRows(
-        new RouteShuffler.Rows(List.of(route), rowCounts),
-        RecordLayout.create(0, streams.getColumnIndexes(columns), projection.getWidths(columns)),
-        wave -> checker.collectRowKeys(wave, keys, values));
+    RecordLayout layout =
+        RecordLayout.create(0, streams.getColumnIndexes(columns), projection.getWidths(columns));
+    try (Stage stage =
+        shuffler.openStage(new RouteShuffler.Rows(List.of(route), rowCounts), layout)) {
+      checker.checkStage(
+          stage,
+          new CandidateTask.RowKeys(keys),
+          reply -> values.addAll(reply.reports(), reply.reports()[0].length));
+    }
     List<Item> undecided = new ArrayList<>();
     checker.getAbandonedRhs().keySet().forEach(i -> undecided.add(route.candidates().get(i)));
     session.statistics.addCount("suspect_rows", values.size());
@@ -173,10 +183,10 @@ final class ProjectedSearch {
     return filtered;
   }
 
-  private WaveChecker createChecker(
+  private CandidateChecker createChecker(
       List<Item> items, ColumnSet sentColumns, Projection projection, int pairLimit) {
     Route relaxed = route.replaceCandidates(items.stream().map(projection::relaxItem).toList());
-    return new WaveChecker(session, state, relaxed, sentColumns, projection, _ -> pairLimit);
+    return new CandidateChecker(session, state, relaxed, sentColumns, projection, _ -> pairLimit);
   }
 
   private Item reduceItem(Item item) {

@@ -3,6 +3,7 @@ package dev.keymine.engine.search.level.driver;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
+import dev.keymine.engine.shuffle.driver.Stage;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
@@ -11,9 +12,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the candidates of routes, on one slot. */
+/** Checks the candidates of routes. */
 final class RouteSearch {
-  /** The reported violations of a candidate and reducer, if a round only refutes. */
+  /** The reported violations of a candidate and task, if a round only refutes. */
   static final int PILOT_PAIR_LIMIT = 16;
 
   /** The same, if a round also decides the extensions of the candidate. */
@@ -120,9 +121,9 @@ final class RouteSearch {
   }
 
   /** Returns a checker of whole rows. One violation suffices for an LHS without extensions. */
-  WaveChecker createChecker(Route route, int pairLimit) {
+  CandidateChecker createChecker(Route route, int pairLimit) {
     ColumnSet columns = streams.getWideColumns(route.columns());
-    return new WaveChecker(
+    return new CandidateChecker(
         session,
         state,
         route,
@@ -132,7 +133,7 @@ final class RouteSearch {
   }
 
   /** Returns the refuted candidates whose extensions a checker of whole rows has not decided. */
-  List<Item> listUndecided(Route route, WaveChecker checker) {
+  List<Item> listUndecided(Route route, CandidateChecker checker) {
     List<Item> undecided = new ArrayList<>();
     checker
         .getAbandonedRhs()
@@ -147,9 +148,10 @@ final class RouteSearch {
 
   private List<Item> checkWholeRows(RouteShuffler.Rows rows, int pairLimit) {
     Route route = rows.routes().getFirst();
-    WaveChecker checker = createChecker(route, pairLimit);
-    shuffler.shuffleWholeRows(
-        rows, wave -> checker.collectAgreeSets(wave, Integer.MAX_VALUE, agreeSets));
+    CandidateChecker checker = createChecker(route, pairLimit);
+    try (Stage stage = shuffler.openStage(rows)) {
+      checker.checkStage(stage, checker.createAgreeSetReport(), agreeSets::addReply);
+    }
     return listUndecided(route, checker);
   }
 }

@@ -5,11 +5,12 @@ import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.search.region.driver.RegionSearch;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
+import dev.keymine.engine.shuffle.driver.LoadedTask;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.shuffle.driver.SkewPolicy;
-import dev.keymine.engine.shuffle.driver.Wave;
+import dev.keymine.engine.shuffle.driver.Stage;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.record.RecordLayout;
@@ -23,7 +24,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Shuffles the rows of routes on one slot. */
+/** Shuffles the rows of routes. Thread-safe. */
 final class RouteShuffler {
   /** Enough that a pilot has several buckets for each reducer. */
   private static final int MIN_BUCKET_COUNT = 8192;
@@ -47,7 +48,7 @@ final class RouteShuffler {
   private final EncodedTable table;
   private final SearchState state;
   private final RowSample sample;
-  private final Shuffler slot;
+  private final Shuffler shuffler;
   private final StreamFactory streams;
 
   /**
@@ -59,21 +60,21 @@ final class RouteShuffler {
   record Rows(List<Route> routes, double[] rowCounts) {}
 
   RouteShuffler(
-      JobContext job, EncodedTable table, SearchState state, RowSample sample, Shuffler slot) {
+      JobContext job, EncodedTable table, SearchState state, RowSample sample, Shuffler shuffler) {
     this.job = job;
     this.table = table;
     this.state = state;
     this.sample = sample;
-    this.slot = slot;
+    this.shuffler = shuffler;
     streams = new StreamFactory(job, table, state.space);
   }
 
   /** Returns the estimated rows of each bucket of {@code route}. All are positive. */
   double[] estimateBuckets(Route route) {
     double tableBytes = job.rowCount * getWideBytes(route);
-    int reducerCount = slot.chooseReducerCount((double) job.rowCount, tableBytes);
+    int reducerCount = shuffler.chooseReducerCount((double) job.rowCount, tableBytes);
     return estimateBuckets(
-        route, Math.max(MIN_BUCKET_COUNT, slot.chooseBucketCount(tableBytes, reducerCount)));
+        route, Math.max(MIN_BUCKET_COUNT, shuffler.chooseBucketCount(tableBytes, reducerCount)));
   }
 
   double[] estimateBuckets(Route route, int bucketCount) {
@@ -148,9 +149,9 @@ final class RouteShuffler {
     double limit =
         route.columns().size() == 1
             ? skew.computeBalancedLimit(
-                slot.getWaveCapacityBytes() / recordBytes,
-                slot.chooseReducerCount((double) job.rowCount, job.rowCount * recordBytes))
-            : skew.computeMemoryLimit(slot.getMemoryCapacityBytes() / recordBytes);
+                shuffler.getWaveCapacityBytes() / recordBytes,
+                shuffler.chooseReducerCount((double) job.rowCount, job.rowCount * recordBytes))
+            : skew.computeMemoryLimit(shuffler.getMemoryCapacityBytes() / recordBytes);
     if (Arrays.stream(rowCounts).allMatch(rowCount -> rowCount <= limit)) {
       return null;
     }
@@ -172,11 +173,22 @@ final class RouteShuffler {
     return new Projection(widths, codeBits);
   }
 
-  void shuffleWholeRows(Rows rows, Consumer<Wave> reduce) {
-    shuffleRows(rows, createWideLayout(rows.routes.getFirst()), reduce);
+  /** Returns a stage of whole rows, which the caller must close. */
+  Stage openStage(Rows rows) {
+    return openStage(rows, createWideLayout(rows.routes.getFirst()));
   }
 
-  void shuffleRows(Rows rows, RecordLayout layout, Consumer<Wave> reduce) {
+  Stage openStage(Rows rows, RecordLayout layout) {
+    return shuffler.openStage(planShuffle(rows, layout));
+  }
+
+  /** See {@link Shuffler#shuffleToOneReducer}. */
+  void shuffleToOneReducer(Rows rows, Consumer<LoadedTask> reduce) {
+    shuffler.shuffleToOneReducer(
+        planShuffle(rows, createWideLayout(rows.routes.getFirst())), reduce);
+  }
+
+  private ShufflePlan planShuffle(Rows rows, RecordLayout layout) {
     Route route = rows.routes.getFirst();
     List<StreamPlan> plans =
         rows.routes.stream()
@@ -188,14 +200,12 @@ final class RouteShuffler {
     double rowCount = Arrays.stream(rowCounts).sum();
     double recordBytes = layout.getPlannedBytes();
     state.addWork((long) (RegionSearch.WORK_PER_SHUFFLED_ROW * rowCount));
-    slot.shuffleRows(
-        new ShufflePlan(
-            plans,
-            Arrays.stream(rowCounts).map(count -> count * recordBytes).toArray(),
-            route.columns().isEmpty()
-                ? 1
-                : slot.chooseReducerCount(rowCount, rowCount * recordBytes)),
-        reduce);
+    return new ShufflePlan(
+        plans,
+        Arrays.stream(rowCounts).map(count -> count * recordBytes).toArray(),
+        route.columns().isEmpty()
+            ? 1
+            : shuffler.chooseReducerCount(rowCount, rowCount * recordBytes));
   }
 
   double getWideBytes(Route route) {

@@ -30,7 +30,7 @@ public final class CandidateOperators {
             : Math.clamp(
                 request.recordCount() / request.task().chunkRowCount(), 1, MAX_PARTITION_COUNT);
     long[][] partitions =
-        ShuffleOperators.getExchange(context, request.tag(), request.input().exchangeId())
+        ShuffleOperators.getTaskRecords(context, request.tag(), request.input().taskId())
             .getPartitions(request.input(), request.recordCount(), partitionCount, compute);
     return CandidateRound.checkPartitions(
         request.task(),

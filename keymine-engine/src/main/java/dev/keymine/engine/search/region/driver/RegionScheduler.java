@@ -4,11 +4,10 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.search.region.round.RegionTask;
 import dev.keymine.engine.search.state.ShuffleSlots;
-import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.lattice.ColumnSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,7 @@ public final class RegionScheduler {
 
   /** See {@link RegionTaskShuffler#searchTask}. */
   interface TaskSearch {
-    @Nullable RegionSplit searchTask(RegionTask task, boolean balanced, Shuffler slot);
+    @Nullable RegionSplit searchTask(RegionTask task, boolean balanced);
   }
 
   /** Is called by one thread at a time. */
@@ -64,18 +63,17 @@ public final class RegionScheduler {
   }
 
   /** Searches pivots while the listener accepts them, and returns whether none is left. */
-  boolean searchPivots(List<Shuffler> slots) {
+  boolean searchPivots(int slotCount) {
     var _ =
         ShuffleSlots.mapConcurrently(
-            slots,
-            slots.size(),
+            IntStream.range(0, slotCount).boxed().toList(),
+            slotCount,
             slot -> {
               for (Assignment assignment = takeAssignment();
                   assignment != null;
                   assignment = takeAssignment()) {
                 finishAssignment(
-                    assignment.pivot,
-                    search.searchTask(assignment.task, assignment.balanced, slot));
+                    assignment.pivot, search.searchTask(assignment.task, assignment.balanced));
               }
               return slot;
             });

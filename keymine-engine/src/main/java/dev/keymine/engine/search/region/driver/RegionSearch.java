@@ -2,8 +2,9 @@ package dev.keymine.engine.search.region.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
+import dev.keymine.engine.search.region.round.RegionRounds;
 import dev.keymine.engine.search.region.round.RegionTask;
-import dev.keymine.engine.search.region.round.WaveSearch;
+import dev.keymine.engine.search.region.round.SetCollector;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
 import dev.keymine.engine.shuffle.driver.RowSample;
@@ -11,8 +12,8 @@ import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.region.PairRegion;
+import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.lattice.ColumnSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -33,6 +34,7 @@ public final class RegionSearch {
   private final ClusterSession session;
   private final SearchState state;
   private final Shuffler shuffler;
+  private final SetCollector collector;
   private final StreamFactory streams;
   private final FingerprintValidator narrow;
   private final RegionTaskShuffler wide;
@@ -42,9 +44,10 @@ public final class RegionSearch {
     this.session = session;
     this.state = state;
     this.shuffler = shuffler;
+    collector = new SetCollector(session, state);
     streams = new StreamFactory(session, session.table, state.space);
     narrow = new FingerprintValidator(session, state, sample, shuffler, streams);
-    wide = new RegionTaskShuffler(session, state, sample, narrow);
+    wide = new RegionTaskShuffler(session, state, sample, shuffler, collector, narrow);
   }
 
   public FingerprintValidator getFingerprintValidator() {
@@ -57,7 +60,7 @@ public final class RegionSearch {
     ColumnSet path = state.space.computeClosure(lhs);
     PairRegion region = new PairRegion(path, empty, empty, state.cover.getRhs().minus(path), 0);
     // A region without branches leaves no split.
-    var _ = wide.searchTask(new RegionTask(region, lhs, List.of()), /* balanced= */ true, shuffler);
+    var _ = wide.searchTask(new RegionTask(region, lhs, List.of()), /* balanced= */ true);
   }
 
   /**
@@ -73,7 +76,7 @@ public final class RegionSearch {
         || tableBytes > shuffler.getWaveCapacityBytes()
         || state.pairScope != null) {
       return new RegionScheduler(createSplit(root.get()), wide::searchTask, listener)
-          .searchPivots(shuffler.createRegionSlots());
+          .searchPivots(shuffler.countConcurrentShuffles());
     }
     if (createSplit(root.get()).countTasks() == 0) {
       return true;
@@ -81,18 +84,24 @@ public final class RegionSearch {
     // One reducer holds all rows, so a single shuffle serves every pivot.
     session.statistics.addCount("resident_searches", 1);
     AtomicBoolean finished = new AtomicBoolean();
-    shuffler.shuffleRows(
+    RegionRounds.Input input =
+        new RegionRounds.Input(
+            0, stream, streams.getWideColumns(empty), 1, RoundTask.UNLIMITED_PLANNING_WORK);
+    shuffler.shuffleToOneReducer(
         new ShufflePlan(List.of(stream), new double[] {tableBytes}, 1),
-        wave -> {
-          WaveSearch rows = new WaveSearch(session, state, wave, 0, streams.getWideColumns(empty));
+        rows -> {
           RegionScheduler.TaskSearch search =
-              (task, _, _) -> {
-                rows.searchTask(task, /* sliced= */ false);
+              (task, _) -> {
+                try (RegionRounds rounds =
+                    new RegionRounds(session, state, collector, task, input)) {
+                  rounds.searchRows(rows);
+                }
+                collector.flushSets();
                 return null;
               };
           finished.set(
               new RegionScheduler(createSplit(root.get()), search, listener)
-                  .searchPivots(Collections.nCopies(countResidentSlots(), shuffler)));
+                  .searchPivots(countResidentSlots()));
         });
     return finished.get();
   }

@@ -4,8 +4,9 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
+import dev.keymine.engine.search.region.round.RegionRounds;
 import dev.keymine.engine.search.region.round.RegionTask;
-import dev.keymine.engine.search.region.round.WaveSearch;
+import dev.keymine.engine.search.region.round.SetCollector;
 import dev.keymine.engine.search.state.PairScope;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
@@ -15,17 +16,17 @@ import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.shuffle.driver.SkewPolicy;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.FrequentTuples;
-import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.region.PairRegion;
+import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.rpc.Request;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,8 @@ final class RegionTaskShuffler {
   private final ClusterSession session;
   private final SearchState state;
   private final RowSample sample;
+  private final Shuffler shuffler;
+  private final SetCollector collector;
   private final StreamFactory streams;
   private final FingerprintValidator narrow;
 
@@ -60,10 +63,17 @@ final class RegionTaskShuffler {
   private record Plan(ShufflePlan shuffle, @Nullable BucketFilter heavyBuckets) {}
 
   RegionTaskShuffler(
-      ClusterSession session, SearchState state, RowSample sample, FingerprintValidator narrow) {
+      ClusterSession session,
+      SearchState state,
+      RowSample sample,
+      Shuffler shuffler,
+      SetCollector collector,
+      FingerprintValidator narrow) {
     this.session = session;
     this.state = state;
     this.sample = sample;
+    this.shuffler = shuffler;
+    this.collector = collector;
     this.narrow = narrow;
     streams = new StreamFactory(session, session.table, state.space);
   }
@@ -72,22 +82,21 @@ final class RegionTaskShuffler {
    * Searches {@code task}, and returns what is left for the rows of heavy values. Unless {@code
    * balanced}, a value is heavy only if no reducer could hold it. Thread-safe.
    */
-  @Nullable RegionSplit searchTask(RegionTask task, boolean balanced, Shuffler slot) {
-    return searchTask(task, balanced, slot, /* refinementCount= */ 0);
+  @Nullable RegionSplit searchTask(RegionTask task, boolean balanced) {
+    return searchTask(task, balanced, /* refinementCount= */ 0);
   }
 
   /** {@code refinementCount} is the number of the task's filters that are on its own route. */
-  private @Nullable RegionSplit searchTask(
-      RegionTask task, boolean balanced, Shuffler slot, int refinementCount) {
+  private @Nullable RegionSplit searchTask(RegionTask task, boolean balanced, int refinementCount) {
     PairScope scope =
         state.pairScope != null && state.pairScope.coversRegions() ? state.pairScope : null;
     if (scope != null && !scope.hasNewRows() && !needsOldPairs(task, scope)) {
       return null;
     }
-    Plan plan = planShuffle(task, scope, /* tuples= */ null, balanced, slot);
+    Plan plan = planShuffle(task, scope, /* tuples= */ null, balanced);
     BucketFilter heavy = plan.heavyBuckets;
     if (heavy == null) {
-      shuffleRows(task, plan.shuffle, slot);
+      shuffleRows(task, plan.shuffle);
       return null;
     }
     RegionTask heavyTask = task.addFilter(heavy);
@@ -97,9 +106,8 @@ final class RegionTaskShuffler {
         && trySpreadRows(
             heavyTask,
             plan.shuffle.selectBuckets(bucket -> heavy.selectedBuckets()[bucket]),
-            scope,
-            slot)) {
-      shuffleRows(task, lightRows, slot);
+            scope)) {
+      shuffleRows(task, lightRows);
       return null;
     }
     double[] gains = measureSelectivity(heavyTask);
@@ -114,20 +122,20 @@ final class RegionTaskShuffler {
           && constants.hasLightValues()
           && refinementCount < MAX_REFINEMENT_COUNT) {
         // The next plan has another seed, and so separates those values from the heavy ones.
-        shuffleRows(task, lightRows, slot);
-        return searchTask(heavyTask, balanced, slot, refinementCount + 1);
+        shuffleRows(task, lightRows);
+        return searchTask(heavyTask, balanced, refinementCount + 1);
       }
       if (savesSplits(task.region(), constants.columns())) {
         session.statistics.addCount("constant_heavy_parts", 1);
-        shuffleRows(task, lightRows, slot);
-        return searchConstantRows(heavyTask, constants.columns(), balanced, slot);
+        shuffleRows(task, lightRows);
+        return searchConstantRows(heavyTask, constants.columns(), balanced);
       }
     }
     // Senders merge the rows of a narrow check, so it alone copes with a heavy value of a whole
     // LHS.
     if (!state.callExclusively(
         () -> narrow.decideItem(new Item(task.route(), task.region().rhs())))) {
-      shuffleRows(task, plan.shuffle, slot);
+      shuffleRows(task, plan.shuffle);
       return null;
     }
     PairRegion rest =
@@ -145,18 +153,18 @@ final class RegionTaskShuffler {
             .findFrequentTuples(streams.createRouteKey(selectOpenColumns(rest)));
     if (tuples != null) {
       RegionTask restTask = new RegionTask(rest, task.route(), task.scope());
-      Plan deduplicated = planShuffle(restTask, scope, tuples, balanced, slot);
+      Plan deduplicated = planShuffle(restTask, scope, tuples, balanced);
       if (deduplicated.heavyBuckets == null) {
         session.statistics.addCount("deduplicated_shuffles", 1);
-        shuffleRows(restTask, deduplicated.shuffle, slot);
+        shuffleRows(restTask, deduplicated.shuffle);
         return null;
       }
     }
     if (balanced && Arrays.stream(order).allMatch(bit -> gains[bit] < MIN_SPREADING_BITS)) {
-      return searchTask(task, /* balanced= */ false, slot, refinementCount);
+      return searchTask(task, /* balanced= */ false, refinementCount);
     }
     session.statistics.addCount("heavy_splits", 1);
-    shuffleRows(task, lightRows, slot);
+    shuffleRows(task, lightRows);
     return new RegionSplit(state, new RegionTask(rest, task.route(), heavyTask.scope()), order);
   }
 
@@ -194,7 +202,7 @@ final class RegionTaskShuffler {
    * violates that LHS with those columns, so they join the path, at no cost to a limit.
    */
   private @Nullable RegionSplit searchConstantRows(
-      RegionTask task, ColumnSet constants, boolean balanced, Shuffler slot) {
+      RegionTask task, ColumnSet constants, boolean balanced) {
     PairRegion region = task.region();
     ColumnSet closure = state.space.computeClosure(constants);
     if (!closure.intersect(region.excluded()).isEmpty() || closure.containsAll(region.rhs())) {
@@ -210,26 +218,28 @@ final class RegionTaskShuffler {
                 region.extensionLimit()),
             task.route().union(constants),
             task.scope()),
-        balanced,
-        slot);
+        balanced);
   }
 
   /**
    * Searches the new pairs of heavy values with one shuffle instead of one for each branch, if each
    * reducer can hold all their new rows beside its share of the old ones.
    */
-  private boolean trySpreadRows(
-      RegionTask task, ShufflePlan heavyRows, PairScope scope, Shuffler slot) {
+  private boolean trySpreadRows(RegionTask task, ShufflePlan heavyRows, PairScope scope) {
     StreamPlan stream = heavyRows.streams().getFirst();
     double newBytes = scope.countNewRows(task.scope()) * stream.layout().getPlannedBytes();
-    if (newBytes == 0 || newBytes > MAX_COPIED_SHARE * slot.getMemoryCapacityBytes()) {
+    if (newBytes == 0 || newBytes > MAX_COPIED_SHARE * shuffler.getMemoryCapacityBytes()) {
       return newBytes == 0;
     }
     session.statistics.addCount("spread_shuffles", 1);
     double totalBytes = Arrays.stream(heavyRows.bucketBytes()).sum();
     int reducerCount = (int) Math.clamp(totalBytes / newBytes, 1, heavyRows.reducerCount());
-    double[] bucketBytes = new double[slot.chooseBucketCount(totalBytes, reducerCount)];
-    Arrays.fill(bucketBytes, (totalBytes + reducerCount * newBytes) / bucketBytes.length);
+    // Each bucket gets a copy of the new rows, so they are only as many as the memory requires.
+    double oldBytes = Math.max(newBytes, shuffler.getWaveCapacityBytes() - newBytes);
+    double[] bucketBytes =
+        new double
+            [Math.clamp((long) Math.ceil(totalBytes / oldBytes), reducerCount, Short.MAX_VALUE)];
+    Arrays.fill(bucketBytes, totalBytes / bucketBytes.length + newBytes);
     shuffleRows(
         task,
         new ShufflePlan(
@@ -238,15 +248,16 @@ final class RegionTaskShuffler {
                     stream.key(), stream.layout(), task.scope(), stream.nullsDistinct(), null)),
             bucketBytes,
             reducerCount,
-            createWrapper(scope.selectAllRows().scope(), /* spreadsRows= */ true)),
-        slot);
+            createWrapper(scope.selectAllRows().scope(), /* spreadsRows= */ true),
+            /* locateSplits= */ null,
+            ShufflePlan.Scheduling.SINGLE_BUCKETS));
     return true;
   }
 
-  private Function<SendRows, Request<SendRows.Receipt>> createWrapper(
+  private Function<PackRows, Request<PackRows.Receipt>> createWrapper(
       NewRowScope rows, boolean spreadsRows) {
     return request ->
-        new RowRequests.SendScopedRows(
+        new RowRequests.PackScopedRows(
             session.tag, request, rows.selectSplits(request.shardIndexes()), spreadsRows);
   }
 
@@ -259,12 +270,11 @@ final class RegionTaskShuffler {
       RegionTask task,
       @Nullable PairScope scope,
       @Nullable FrequentTuples tuples,
-      boolean balanced,
-      Shuffler slot) {
+      boolean balanced) {
     StreamPlan stream =
         streams.createWideStream(
             task.route(), streams.createRouteKey(task.route()), task.scope(), null);
-    Function<SendRows, Request<SendRows.Receipt>> wrapRequest = request -> request;
+    Function<PackRows, Request<PackRows.Receipt>> wrapRequest = request -> request;
     double rowShare = 1;
     LongPredicate selectsKey = _ -> true;
     if (scope != null) {
@@ -294,8 +304,9 @@ final class RegionTaskShuffler {
     }
     double recordBytes = stream.layout().getPlannedBytes();
     double tableBytes = rowShare * session.rowCount * recordBytes;
-    int reducerCount = slot.chooseReducerCount((double) session.rowCount, tableBytes);
-    int bucketCount = Math.max(MIN_BUCKET_COUNT, slot.chooseBucketCount(tableBytes, reducerCount));
+    int reducerCount = shuffler.chooseReducerCount((double) session.rowCount, tableBytes);
+    int bucketCount =
+        Math.max(MIN_BUCKET_COUNT, shuffler.chooseBucketCount(tableBytes, reducerCount));
     double[] bucketBytes =
         sample.estimateBucketRowCounts(
             stream.key(), task.scope(), bucketCount, selectsKey, rowShare, tuples);
@@ -304,8 +315,9 @@ final class RegionTaskShuffler {
     double heavyBytes =
         recordBytes
             * (balanced
-                ? skew.computeBalancedLimit(slot.getWaveCapacityBytes() / recordBytes, reducerCount)
-                : skew.computeMemoryLimit(slot.getMemoryCapacityBytes() / recordBytes));
+                ? skew.computeBalancedLimit(
+                    shuffler.getWaveCapacityBytes() / recordBytes, reducerCount)
+                : skew.computeMemoryLimit(shuffler.getMemoryCapacityBytes() / recordBytes));
     boolean[] heavy = new boolean[bucketCount];
     boolean anyHeavy = false;
     for (int bucket = 0; bucket < bucketCount; bucket++) {
@@ -315,22 +327,37 @@ final class RegionTaskShuffler {
     }
     return new Plan(
         new ShufflePlan(
-            List.of(stream.withFrequentTuples(tuples)), bucketBytes, reducerCount, wrapRequest),
+            List.of(stream.withFrequentTuples(tuples)),
+            bucketBytes,
+            reducerCount,
+            wrapRequest,
+            /* locateSplits= */ null,
+            ShufflePlan.Scheduling.SLOW_START),
         anyHeavy ? new BucketFilter(stream.key(), heavy) : null);
   }
 
-  private void shuffleRows(RegionTask task, ShufflePlan plan, Shuffler slot) {
+  private void shuffleRows(RegionTask task, ShufflePlan plan) {
     session.statistics.addCount("wide_shuffles", 1);
     double rowCount =
         Arrays.stream(plan.bucketBytes()).sum()
             / plan.streams().getFirst().layout().getPlannedBytes();
     state.addWork((long) (RegionSearch.WORK_PER_SHUFFLED_ROW * rowCount));
-    AtomicBoolean firstWave = new AtomicBoolean(true);
-    slot.shuffleRows(
-        plan,
-        wave ->
-            new WaveSearch(session, state, wave, 0, streams.getWideColumns(task.route()))
-                .searchTask(task, firstWave.getAndSet(false)));
+    RegionRounds.Input input =
+        new RegionRounds.Input(
+            0,
+            plan.streams().getFirst(),
+            streams.getWideColumns(task.route()),
+            plan.reducerCount(),
+            RoundTask.UNLIMITED_PLANNING_WORK);
+    try (RegionRounds rounds = new RegionRounds(session, state, collector, task, input)) {
+      shuffler.shuffleRows(
+          plan,
+          rows -> {
+            rounds.searchRows(rows);
+            return rows;
+          },
+          _ -> collector.flushSets());
+    }
   }
 
   /**

@@ -1,5 +1,5 @@
 /**
- * The driver's side of a round: it sends a region with its agree sets to the reducers of a wave,
- * and adds their replies to the cover.
+ * The driver's side of the rounds of a region: it feeds the reducers with agree sets, and adds
+ * their reports to the cover.
  */
 package dev.keymine.engine.search.region.round;

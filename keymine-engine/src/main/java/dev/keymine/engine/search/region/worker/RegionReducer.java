@@ -1,0 +1,168 @@
+package dev.keymine.engine.search.region.worker;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.Compute;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.runtime.JobRegistry;
+import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.search.region.protocol.FeedPosition;
+import dev.keymine.engine.search.region.protocol.SetReports;
+import dev.keymine.engine.search.region.protocol.SyncSets;
+import dev.keymine.kernel.region.RegionRound;
+import dev.keymine.kernel.region.RegionState;
+import dev.keymine.kernel.region.RoundResult;
+import dev.keymine.kernel.region.RoundTask;
+import dev.keymine.lattice.PackedSets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's search of the region of one feed. Its rounds run one at a time, and each keeps the
+ * agree sets and the plans of the earlier ones. Thread-safe.
+ */
+final class RegionReducer implements JobRegistry.Resource {
+  final FeedSegments segments;
+  private final WorkerContext context;
+  private final JobTag tag;
+  private final MemoryAccount memory;
+  private final long sessionId = ThreadLocalRandom.current().nextLong();
+  private final Semaphore roundPermit = new Semaphore(1, true);
+
+  /** Held while {@link #state} is created or given segments. It guards {@link #importedCount}. */
+  private final Semaphore importPermit = new Semaphore(1);
+
+  private volatile @Nullable RegionState state;
+  private volatile boolean released;
+  private int importedCount;
+
+  /** What {@link #state} has reserved between two rounds. {@link #roundPermit} guards it. */
+  private long retainedBytes;
+
+  @GuardedBy("this")
+  private final Deque<PackedSets> unacknowledgedReports = new ArrayDeque<>();
+
+  @GuardedBy("this")
+  private int acknowledgedCount;
+
+  RegionReducer(WorkerContext context, JobTag tag, long feedId) {
+    this.context = context;
+    this.tag = tag;
+    memory = new MemoryAccount(context.getMemory(tag));
+    segments = new FeedSegments(context.transport(), tag, feedId, memory);
+  }
+
+  /** Runs one round. {@link #listReports} then has its agree sets. */
+  RoundResult searchPartitions(FeedPosition position, long[][] partitions, boolean[] skipped) {
+    segments.fetchSegments(position.segmentCount(), position.sourceIds());
+    return Futures.callWithPermits(roundPermit, 1, () -> runRound(partitions, skipped));
+  }
+
+  SetReports syncSets(SyncSets request) {
+    segments.fetchSegments(request.position().segmentCount(), request.position().sourceIds());
+    Compute compute = context.getCompute(tag);
+    RegionState current = state;
+    if (current != null) {
+      Futures.runWithPermits(importPermit, 1, () -> importSegments(compute));
+      if (request.reportsSets()) {
+        current.reportWitnesses(compute, this::addReport);
+      }
+    }
+    return listReports(request.position());
+  }
+
+  synchronized SetReports listReports(FeedPosition position) {
+    while (position.sessionId() == sessionId && acknowledgedCount < position.reportCount()) {
+      unacknowledgedReports.removeFirst();
+      acknowledgedCount++;
+    }
+    return new SetReports(sessionId, acknowledgedCount, List.copyOf(unacknowledgedReports));
+  }
+
+  /** Returns the feed's task with all sets of this copy. */
+  RoundTask readTask(Compute compute) {
+    return segments.getTask().withAgreeSets(unpackSets(segments.listSegments(0), compute));
+  }
+
+  @Override
+  public void release() {
+    released = true;
+    memory.close();
+  }
+
+  /**
+   * After any other than a finished round, the plans may be incomplete, and the state is dropped.
+   */
+  private RoundResult runRound(long[][] partitions, boolean[] skipped) {
+    Compute compute = context.getCompute(tag);
+    memory.release(retainedBytes);
+    retainedBytes = 0;
+    boolean keepsState = false;
+    try {
+      RegionState current = Futures.callWithPermits(importPermit, 1, () -> openState(compute));
+      RoundResult result =
+          RegionRound.searchPartitions(
+              current, partitions, skipped, context.getMemory(tag), compute, () -> released);
+      if (released) {
+        throw new KeymineException(ErrorCode.STATE_LOST, "The feed was released during a round");
+      }
+      addReport(result.agreeSets());
+      keepsState = result.isFinished() && tryRetain(current.countBytes());
+      return result;
+    } finally {
+      if (!keepsState) {
+        state = null;
+      }
+    }
+  }
+
+  private RegionState openState(Compute compute) {
+    RegionState current = state;
+    if (current != null) {
+      importSegments(compute);
+      return current;
+    }
+    List<PackedSets> all = segments.listSegments(0);
+    RoundTask task = segments.getTask().withAgreeSets(unpackSets(all, compute));
+    current = RegionState.create(context.kernels(), task, compute);
+    importedCount = all.size();
+    state = current;
+    return current;
+  }
+
+  private void importSegments(Compute compute) {
+    RegionState current = state;
+    List<PackedSets> added = segments.listSegments(importedCount);
+    if (current != null && !added.isEmpty()) {
+      current.addSets(unpackSets(added, compute));
+      importedCount += added.size();
+    }
+  }
+
+  private boolean tryRetain(long bytes) {
+    try {
+      memory.reserve(bytes);
+      retainedBytes = bytes;
+      return true;
+    } catch (KeymineException e) {
+      return false;
+    }
+  }
+
+  private synchronized void addReport(PackedSets sets) {
+    if (!sets.blocks().isEmpty()) {
+      unacknowledgedReports.addLast(sets);
+    }
+  }
+
+  private static long[][] unpackSets(List<PackedSets> parts, Compute compute) {
+    return PackedSets.concatenate(parts.getFirst().wordCount(), parts).unpackSets(compute);
+  }
+}

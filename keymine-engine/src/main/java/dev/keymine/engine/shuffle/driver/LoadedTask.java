@@ -1,0 +1,29 @@
+package dev.keymine.engine.shuffle.driver;
+
+import dev.keymine.engine.shuffle.protocol.StreamInput;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import java.util.List;
+
+/**
+ * A task whose records are on the reducer {@code workerId}: those of some buckets, from all rows.
+ *
+ * @param recordCounts by stream
+ * @param truncated by stream, whether a holder has left out rows with a conflicting fingerprint
+ */
+public record LoadedTask(
+    String workerId,
+    long taskId,
+    List<StreamPlan> streams,
+    long[] recordCounts,
+    boolean[] truncated) {
+
+  public StreamInput getInput(int streamIndex) {
+    StreamPlan stream = streams.get(streamIndex);
+    return new StreamInput(
+        taskId, streamIndex, stream.key(), stream.layout(), stream.nullsDistinct());
+  }
+
+  public long getRecordCount(int streamIndex) {
+    return recordCounts[streamIndex];
+  }
+}

@@ -1,0 +1,114 @@
+package dev.keymine.engine.shuffle.driver;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.WorkerCapacity;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Hands the tasks of a job's concurrent stages to its workers, the oldest stage first, and limits
+ * the stages whose outputs the holders keep. Its lock also guards each {@link Reducer} and {@link
+ * StagePass}.
+ */
+final class ReducerPool {
+  /** Even if they do not fit the memory, one stage is packed while another one is read. */
+  private static final int MIN_OPEN_STAGE_COUNT = 2;
+
+  /** A stage with a smaller share of the holders' memory for outputs waits for no other one. */
+  private static final double MIN_LIMITED_SHARE = 0.02;
+
+  private static final long POLL_MILLIS = 50;
+
+  @GuardedBy("this")
+  private final Map<String, Reducer> reducers = new HashMap<>();
+
+  @GuardedBy("this")
+  private final List<StagePass<?>> passes = new ArrayList<>();
+
+  @GuardedBy("this")
+  private final Deque<Object> waitingStages = new ArrayDeque<>();
+
+  @GuardedBy("this")
+  private int openStageCount;
+
+  @GuardedBy("this")
+  private double openShare;
+
+  /** Waits until the holders can keep outputs that take {@code share} of their memory for those. */
+  synchronized void admitStage(double share) {
+    if (share < MIN_LIMITED_SHARE) {
+      return;
+    }
+    Object ticket = new Object();
+    waitingStages.addLast(ticket);
+    notifyAll();
+    try {
+      while (!waitingStages.getFirst().equals(ticket)
+          || (openStageCount >= MIN_OPEN_STAGE_COUNT && openShare + share > 1)) {
+        awaitEvent();
+      }
+      openStageCount++;
+      openShare += share;
+    } finally {
+      waitingStages.remove(ticket);
+      notifyAll();
+    }
+  }
+
+  /** Reverses {@link #admitStage}. */
+  synchronized void releaseStage(double share) {
+    if (share >= MIN_LIMITED_SHARE) {
+      openStageCount--;
+      openShare -= share;
+      notifyAll();
+    }
+  }
+
+  synchronized boolean hasWaitingStages() {
+    return !waitingStages.isEmpty();
+  }
+
+  synchronized void addPass(StagePass<?> pass) {
+    passes.add(pass);
+  }
+
+  synchronized void removePass(StagePass<?> pass) {
+    passes.remove(pass);
+  }
+
+  synchronized Reducer getReducer(WorkerCapacity worker) {
+    Reducer reducer =
+        reducers.computeIfAbsent(worker.workerId(), _ -> new Reducer(worker, System.nanoTime()));
+    reducer.capacity = worker;
+    return reducer;
+  }
+
+  /** Starts every task that a worker can take now, and then backups on the idle workers. */
+  synchronized void dispatchTasks() {
+    Set<Reducer> heldReducers = new HashSet<>();
+    for (StagePass<?> pass : passes) {
+      pass.startTasks(heldReducers);
+    }
+    for (StagePass<?> pass : passes) {
+      pass.startBackups();
+    }
+  }
+
+  /** Waits for a notification, or until workers may have joined or tasks may be overdue. */
+  @SuppressWarnings("WaitNotInLoop") // Each caller has the loop.
+  synchronized void awaitEvent() {
+    try {
+      wait(POLL_MILLIS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw KeymineException.from(e);
+    }
+  }
+}

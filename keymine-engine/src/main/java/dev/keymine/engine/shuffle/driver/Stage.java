@@ -1,0 +1,105 @@
+package dev.keymine.engine.shuffle.driver;
+
+import dev.keymine.common.Futures;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.JobLeases;
+import dev.keymine.engine.shuffle.protocol.ReleaseLease;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shuffle. The holders pack their records once, and reducers then pull the tasks that they are
+ * given. After a fault, only the lost outputs are packed again, and only unfinished tasks repeated.
+ * For one thread.
+ */
+public final class Stage implements AutoCloseable {
+  final ClusterSession session;
+  final Shuffler shuffler;
+  final ReducerPool pool;
+  final TaskSizing sizing;
+  private final ShufflePlan plan;
+  private final TaskSizing.Ranges ranges;
+
+  /** The share of the holders' memory that this stage was admitted with, until it is released. */
+  private double admittedShare;
+
+  private volatile JobLeases.@Nullable Lease lease;
+
+  /** Waits until the holders have room for the outputs. */
+  Stage(ClusterSession session, Shuffler shuffler, ReducerPool pool, TaskSizing sizing) {
+    this.session = session;
+    this.shuffler = shuffler;
+    this.pool = pool;
+    this.sizing = sizing;
+    plan = sizing.plan();
+    ranges = sizing.groupBuckets();
+    double holderBytes =
+        plan.sumBytes() * session.placement.getMaxRowCount() / Math.max(1, session.rowCount);
+    double share = holderBytes / session.workers.getMinMemoryBudget().getBytes(Use.STAGE_OUTPUTS);
+    pool.admitStage(share);
+    admittedShare = share;
+  }
+
+  public int getReducerCount() {
+    return plan.reducerCount();
+  }
+
+  /**
+   * Passes all records to {@code process}, as tasks. It may be called again, for another pass.
+   *
+   * @param process runs on many threads, and may run several times for a task, also at once
+   * @param commit gets one result of each task, on the caller's thread. If it throws a failure that
+   *     is retried, the task is processed again.
+   */
+  public <R> void runTasks(Function<LoadedTask, R> process, Consumer<R> commit) {
+    runPass(process, commit, /* isLast= */ false);
+  }
+
+  /** The outputs of the last pass can be released while its last tasks still run. */
+  <R> void runPass(Function<LoadedTask, R> process, Consumer<R> commit, boolean isLast) {
+    if (ranges.count() == 0) {
+      return;
+    }
+    StagePass<R> pass = new StagePass<>(this, process, commit, isLast);
+    try {
+      // Each attempt ends with one step, so that only consecutive failures can fail the job.
+      while (!session.attempts.retryAttempt(pass::advancePass)) {
+        Futures.throwIfInterrupted();
+      }
+    } finally {
+      pass.stopPass();
+    }
+  }
+
+  StageOutputs packOutputs() {
+    JobLeases.Lease current =
+        lease != null ? lease : session.leases.openLease(id -> new ReleaseLease(session.tag, id));
+    lease = current;
+    return session.statistics.measureTime(
+        "pack_microseconds", () -> StageOutputs.packOutputs(session, plan, ranges, current));
+  }
+
+  /** Returns whether holders may have outputs. Thread-safe. */
+  boolean isOpen() {
+    return lease != null;
+  }
+
+  /** Returns whether this stage still counts against the holders' memory. */
+  boolean isAdmitted() {
+    return admittedShare > 0;
+  }
+
+  /** Releases the outputs. */
+  @Override
+  public void close() {
+    JobLeases.Lease current = lease;
+    if (current != null) {
+      current.close();
+      lease = null;
+    }
+    pool.releaseStage(admittedShare);
+    admittedShare = 0;
+  }
+}

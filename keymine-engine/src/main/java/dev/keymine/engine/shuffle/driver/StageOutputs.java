@@ -1,0 +1,132 @@
+package dev.keymine.engine.shuffle.driver;
+
+import dev.keymine.common.Futures;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.JobLeases;
+import dev.keymine.engine.job.ScanReceipt;
+import dev.keymine.engine.shuffle.protocol.LoadTask;
+import dev.keymine.engine.shuffle.protocol.PackRows;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * Outputs that together have every row of a stage once, and the sums of their receipts. A task
+ * reads all of one such set, so that the outputs from before and after a fault never mix.
+ */
+final class StageOutputs {
+  private final ClusterSession session;
+  private final List<StreamPlan> streams;
+  private final long stageId;
+  private final List<String> relayIds;
+
+  // Written only while the receipts arrive, under the lock of this object.
+  private final List<LoadTask.Output> outputs = new ArrayList<>();
+  private final long[][] recordCountsByStream;
+  private final boolean[] truncated;
+
+  private StageOutputs(ClusterSession session, ShufflePlan plan, long stageId, int rangeCount) {
+    this.session = session;
+    this.stageId = stageId;
+    streams = plan.streams();
+    relayIds = session.stages.planRelays(plan.reducerCount());
+    recordCountsByStream = new long[streams.size()][rangeCount];
+    truncated = new boolean[streams.size()];
+  }
+
+  private record HolderReceipt(String holderId, PackRows.Receipt receipt) implements ScanReceipt {
+    @Override
+    public long rowCount() {
+      return receipt.rowCount();
+    }
+  }
+
+  /** Makes the present holders pack their rows under {@code lease}, unless they have done so. */
+  static StageOutputs packOutputs(
+      ClusterSession session, ShufflePlan plan, TaskSizing.Ranges ranges, JobLeases.Lease lease) {
+    StageOutputs result = new StageOutputs(session, plan, lease.id, ranges.count());
+    BiFunction<String, int[], HolderReceipt> pack =
+        (holderId, splitIds) -> {
+          lease.addWorker(holderId);
+          PackRows request =
+              new PackRows(
+                  session.tag,
+                  lease.id,
+                  lease.openIds,
+                  session.source.getDataId(),
+                  splitIds,
+                  plan.streams(),
+                  ranges.rangeByBucket(),
+                  ranges.count());
+          return new HolderReceipt(
+              holderId, session.client.call(holderId, plan.wrapRequest().apply(request)));
+        };
+    if (plan.locateSplits() == null) {
+      session.stages.scanTable(session.placement.getSplitsByWorker(), pack, result::addReceipt);
+    } else {
+      Futures.runForEach(
+          List.copyOf(plan.locateSplits().get().entrySet()),
+          session.engineConfig.getCallConcurrency(),
+          splits -> result.addReceipt(pack.apply(splits.getKey(), splits.getValue())));
+    }
+    return result;
+  }
+
+  /** Returns the planned bytes of each range. */
+  double[] computeRangeBytes() {
+    double[] bytes = new double[recordCountsByStream[0].length];
+    for (int stream = 0; stream < streams.size(); stream++) {
+      double recordBytes =
+          streams.get(stream).equals(StreamPlan.BYTES)
+              ? 1
+              : streams.get(stream).layout().getPlannedBytes();
+      for (int range = 0; range < bytes.length; range++) {
+        bytes[range] += recordBytes * recordCountsByStream[stream][range];
+      }
+    }
+    return bytes;
+  }
+
+  /** Makes {@code workerId} pull the records of {@code task}, and keep them under {@code lease}. */
+  LoadedTask loadTask(TaskQueue.Task task, String workerId, JobLeases.Lease lease) {
+    long[] recordCounts = new long[streams.size()];
+    long bytes = 0;
+    for (int stream = 0; stream < recordCounts.length; stream++) {
+      recordCounts[stream] =
+          Arrays.stream(recordCountsByStream[stream], task.start(), task.end()).sum();
+      bytes += recordCounts[stream] * streams.get(stream).layout().getByteCount();
+    }
+    lease.addWorker(workerId);
+    session.client.call(
+        workerId,
+        new LoadTask(
+            session.tag,
+            lease.id,
+            lease.openIds,
+            stageId,
+            outputs,
+            task.start(),
+            task.end(),
+            (long) task.bytes(),
+            relayIds));
+    session.statistics.countReceivedBytes(workerId, bytes);
+    return new LoadedTask(workerId, lease.id, streams, recordCounts, truncated);
+  }
+
+  private synchronized void addReceipt(HolderReceipt holder) {
+    long recordCount = 0;
+    for (int stream = 0; stream < streams.size(); stream++) {
+      PackRows.StreamReceipt receipt = holder.receipt.streams().get(stream);
+      truncated[stream] |= receipt.truncated();
+      for (int range = 0; range < recordCountsByStream[stream].length; range++) {
+        recordCountsByStream[stream][range] += receipt.recordCounts()[range];
+        recordCount += receipt.recordCounts()[range];
+      }
+    }
+    if (recordCount > 0) {
+      outputs.add(new LoadTask.Output(holder.holderId, holder.receipt.outputId()));
+    }
+  }
+}

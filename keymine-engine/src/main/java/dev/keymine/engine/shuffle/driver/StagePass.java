@@ -1,0 +1,358 @@
+package dev.keymine.engine.shuffle.driver;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FailureClassifier;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.JobLeases;
+import dev.keymine.engine.shuffle.protocol.ReleaseLease;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over the tasks of a {@link Stage}. Each attempt at a task has a thread of its own. The
+ * stage's thread packs the outputs, commits the results, and hands failures to the job's retries.
+ * The lock of the {@link ReducerPool} guards all fields.
+ */
+final class StagePass<R> {
+  /** One task of a stage runs on a worker while the next one is loaded. */
+  private static final int MAX_TASKS_PER_REDUCER = 2;
+
+  /** A task is raced after this multiple of its expected time, plus {@code stragglerMargin}. */
+  private static final int STRAGGLER_FACTOR = 3;
+
+  /** More consecutive refusals count as a failure, so that a hopeless job ends. */
+  private static final int MAX_REFUSALS_PER_REDUCER = 8;
+
+  /** The work for one group of rows grows with about this power of its size. */
+  private static final double GROUP_WORK_EXPONENT = 1.35;
+
+  private final Stage stage;
+  private final ClusterSession session;
+  private final ReducerPool pool;
+  private final Function<LoadedTask, R> process;
+  private final Consumer<R> commit;
+  private final boolean isLast;
+  private final ReducerChooser chooser;
+  private final long startNanos = System.nanoTime();
+  private final Set<Attempt> attempts = new LinkedHashSet<>();
+  private final Map<Reducer, Integer> attemptCounts = new HashMap<>();
+  private final Deque<Result<R>> results = new ArrayDeque<>();
+
+  /** Null before the first packing, after a failure, and after an early release. */
+  private @Nullable StageOutputs outputs;
+
+  private @Nullable TaskQueue queue;
+
+  /** What the stage's thread must throw next. */
+  private @Nullable Throwable failure;
+
+  private boolean needsBackup;
+
+  /** The refusals since the last result or retry. */
+  private int refusalCount;
+
+  private int finishedCount;
+  private double finishedWork;
+  private long loadNanos;
+  private long processNanos;
+
+  private record Result<R>(TaskQueue.Task task, R value) {}
+
+  /** One execution of a task on one worker. */
+  private static final class Attempt {
+    final TaskQueue.Task task;
+    final Reducer reducer;
+    final String workerId;
+    final StageOutputs outputs;
+    final long startNanos = System.nanoTime();
+    @Nullable Thread thread;
+
+    /** The other running attempt at the same task. */
+    @Nullable Attempt rival;
+
+    boolean isBackup;
+
+    /** Whether the outcome no longer counts, since a rival has won or the pass has ended. */
+    boolean cancelled;
+
+    boolean raced;
+    volatile long loadedNanos;
+    volatile boolean loaded;
+
+    Attempt(TaskQueue.Task task, Reducer reducer, StageOutputs outputs) {
+      this.task = task;
+      this.reducer = reducer;
+      workerId = reducer.capacity.workerId();
+      this.outputs = outputs;
+    }
+
+    void cancelAttempt() {
+      cancelled = true;
+      Objects.requireNonNull(thread).interrupt();
+    }
+  }
+
+  StagePass(Stage stage, Function<LoadedTask, R> process, Consumer<R> commit, boolean isLast) {
+    this.stage = stage;
+    this.process = process;
+    this.commit = commit;
+    this.isLast = isLast;
+    session = stage.session;
+    pool = stage.pool;
+    int reducerCount = stage.sizing.plan().reducerCount();
+    chooser =
+        new ReducerChooser(pool, () -> stage.shuffler.listReducers(reducerCount), reducerCount);
+    pool.addPass(this);
+  }
+
+  /** Commits one result, or throws one failure. Returns whether all tasks are committed. */
+  boolean advancePass() {
+    while (true) {
+      Result<R> result = awaitResult();
+      if (result != null) {
+        return commitResult(result);
+      }
+      StageOutputs packed = stage.packOutputs();
+      synchronized (pool) {
+        outputs = packed;
+        needsBackup = false;
+        queue = queue == null ? new TaskQueue(stage.sizing, packed.computeRangeBytes()) : queue;
+        chooser.invalidateCandidates();
+      }
+    }
+  }
+
+  /** Interrupts the attempts, and waits for their threads. */
+  void stopPass() {
+    List<Attempt> running;
+    synchronized (pool) {
+      pool.removePass(this);
+      running = List.copyOf(attempts);
+      running.forEach(Attempt::cancelAttempt);
+    }
+    running.forEach(attempt -> Futures.joinUninterruptibly(Objects.requireNonNull(attempt.thread)));
+    stage.shuffler.recordPass(chooser.countMembers(), loadNanos, processNanos);
+    session.log.logDetail(() ->
+        "stage streams=%d bytes=%.0f reducers=%d tasks=%d load_ms=%d process_ms=%d elapsed_ms=%d"
+            .formatted(
+                stage.sizing.plan().streams().size(),
+                stage.sizing.plan().sumBytes(),
+                chooser.countMembers(),
+                finishedCount,
+                loadNanos / 1_000_000,
+                processNanos / 1_000_000,
+                (System.nanoTime() - startNanos) / 1_000_000));
+  }
+
+  /**
+   * Starts the waiting tasks that workers can take.
+   *
+   * @param heldReducers get no further task in this dispatch, so that they can take a large one
+   *     when their others have ended
+   */
+  void startTasks(Set<Reducer> heldReducers) {
+    TaskQueue tasks = queue;
+    // Results wait in the driver's memory, so a stage that commits slowly starts no more tasks.
+    while (tasks != null
+        && outputs != null
+        && failure == null
+        && tasks.peekTask() != null
+        && results.size() <= MAX_TASKS_PER_REDUCER * chooser.countMembers()) {
+      Reducer reducer =
+          chooser.chooseReducer(
+              tasks.cutNextTask(0).bytes(),
+              candidate ->
+                  candidate.hasFreeSlot()
+                      && attemptCounts.getOrDefault(candidate, 0) < MAX_TASKS_PER_REDUCER
+                      && !heldReducers.contains(candidate));
+      if (reducer == null) {
+        return;
+      }
+      TaskQueue.Task task = tasks.cutNextTask(reducer.getMaxTaskBytes());
+      if (reducer.canHold(task.bytes())) {
+        tasks.startTask(task);
+        startAttempt(new Attempt(task, reducer, outputs));
+      } else if (heldReducers.add(reducer) && task.bytes() > reducer.getMaxTaskBytes()) {
+        return;
+      }
+    }
+  }
+
+  /** Races each overdue task once, on a worker that has nothing else to do. */
+  void startBackups() {
+    if (queue == null || queue.countTasks() == 1 || failure != null || needsBackup) {
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    double nanosPerWork = finishedWork == 0 ? 0 : (loadNanos + processNanos) / finishedWork;
+    for (Attempt attempt : List.copyOf(attempts)) {
+      double allowedNanos =
+          STRAGGLER_FACTOR * nanosPerWork * estimateWork(attempt.task)
+              + session.config.stragglerMargin().toNanos();
+      if (attempt.raced || attempt.cancelled || nowNanos - attempt.startNanos < allowedNanos) {
+        continue;
+      }
+      Reducer reducer =
+          chooser.chooseReducer(attempt.task.bytes(), candidate -> candidate.getTaskCount() == 0);
+      if (reducer == null || outputs == null) {
+        needsBackup = reducer != null;
+        return;
+      }
+      Attempt backup = new Attempt(attempt.task, reducer, outputs);
+      backup.isBackup = true;
+      backup.raced = true;
+      backup.rival = attempt;
+      attempt.raced = true;
+      attempt.rival = backup;
+      session.statistics.addCount("backups_started", 1);
+      startAttempt(backup);
+    }
+  }
+
+  /** Returns null if the outputs must be packed first. */
+  private @Nullable Result<R> awaitResult() {
+    synchronized (pool) {
+      while (true) {
+        Throwable pending = failure;
+        failure = null;
+        switch (pending) {
+          case RuntimeException exception -> throw exception;
+          case Error error -> throw error;
+          case null, default -> {}
+        }
+        if (outputs == null && (queue == null || queue.hasWaitingTasks() || needsBackup)) {
+          return null;
+        }
+        pool.dispatchTasks();
+        if (!results.isEmpty()) {
+          return results.removeFirst();
+        }
+        if (canReleaseOutputs()) {
+          outputs = null;
+          stage.close();
+        }
+        pool.awaitEvent();
+      }
+    }
+  }
+
+  /** The last tasks may take long, and another stage needs the holders' memory. */
+  private boolean canReleaseOutputs() {
+    return isLast
+        && outputs != null
+        && pool.hasWaitingStages()
+        && stage.isAdmitted()
+        && !Objects.requireNonNull(queue).hasWaitingTasks()
+        && attempts.stream().allMatch(attempt -> attempt.loaded);
+  }
+
+  private boolean commitResult(Result<R> result) {
+    TaskQueue tasks = Objects.requireNonNull(queue);
+    try {
+      commit.accept(result.value);
+    } catch (RuntimeException | Error e) {
+      synchronized (pool) {
+        tasks.returnTask(result.task);
+      }
+      throw e;
+    }
+    session.statistics.addCount("tasks", 1);
+    synchronized (pool) {
+      tasks.finishTask(result.task);
+      return tasks.isFinished();
+    }
+  }
+
+  private void startAttempt(Attempt attempt) {
+    attempt.thread = Thread.ofVirtual().unstarted(() -> runAttempt(attempt));
+    session.statistics.addCount("later_tasks", attemptCounts.containsKey(attempt.reducer) ? 1 : 0);
+    attempts.add(attempt);
+    attemptCounts.merge(attempt.reducer, 1, Integer::sum);
+    attempt.reducer.addTask(attempt.task.bytes());
+    chooser.addMember(attempt.reducer);
+    stage.shuffler.addAssignedBytes(attempt.workerId, attempt.task.bytes());
+    attempt.thread.start();
+  }
+
+  private void runAttempt(Attempt attempt) {
+    Result<R> result = null;
+    Throwable cause = null;
+    try (JobLeases.Lease lease =
+        session.leases.openLease(id -> new ReleaseLease(session.tag, id))) {
+      LoadedTask task = attempt.outputs.loadTask(attempt.task, attempt.workerId, lease);
+      attempt.loadedNanos = System.nanoTime();
+      attempt.loaded = true;
+      result = new Result<>(attempt.task, process.apply(task));
+    } catch (RuntimeException | Error e) {
+      cause = e;
+    }
+    synchronized (pool) {
+      attempts.remove(attempt);
+      attemptCounts.merge(attempt.reducer, -1, Integer::sum);
+      attempt.reducer.removeTask(attempt.task.bytes());
+      if (!attempt.cancelled && cause != null) {
+        recordFailure(attempt, cause);
+      } else if (!attempt.cancelled) {
+        recordResult(attempt, Objects.requireNonNull(result));
+      }
+      pool.notifyAll();
+      pool.dispatchTasks();
+    }
+  }
+
+  private void recordResult(Attempt attempt, Result<R> result) {
+    if (attempt.rival != null) {
+      attempt.rival.cancelAttempt();
+    }
+    if (attempt.isBackup) {
+      session.statistics.addCount("backups_won", 1);
+    }
+    attempt.reducer.recordSuccess();
+    refusalCount = 0;
+    finishedCount++;
+    finishedWork += estimateWork(attempt.task);
+    loadNanos += attempt.loadedNanos - attempt.startNanos;
+    processNanos += System.nanoTime() - attempt.loadedNanos;
+    results.addLast(result);
+  }
+
+  private void recordFailure(Attempt attempt, Throwable cause) {
+    if (attempt.rival != null) {
+      attempt.rival.rival = null;
+    } else {
+      Objects.requireNonNull(queue).returnTask(attempt.task);
+    }
+    if (!(cause instanceof KeymineException known) || !FailureClassifier.isRetried(known)) {
+      failure = cause;
+      return;
+    }
+    attempt.reducer.recordFailure(known.getCode(), attempt.startNanos, System.nanoTime());
+    if (known.getCode() == ErrorCode.MEMORY_EXHAUSTED
+        && !attempts.isEmpty()
+        && ++refusalCount <= MAX_REFUSALS_PER_REDUCER * chooser.countMembers()) {
+      // The other workers go on, and this one gets less for a while.
+      session.statistics.addCount("refused_tasks", 1);
+    } else if (failure == null && (attempt.outputs.equals(outputs) || !stage.isOpen())) {
+      // A holder may be lost. The failures of its other readers then add nothing.
+      outputs = null;
+      refusalCount = 0;
+      failure = known;
+    }
+  }
+
+  private double estimateWork(TaskQueue.Task task) {
+    double size = task.bytes() / Math.max(1, Objects.requireNonNull(queue).taskBytes);
+    return size <= 1 ? Math.max(0.5, size) : Math.pow(size, GROUP_WORK_EXPONENT);
+  }
+}

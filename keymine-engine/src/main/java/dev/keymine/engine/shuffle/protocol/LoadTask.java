@@ -1,0 +1,30 @@
+package dev.keymine.engine.shuffle.protocol;
+
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.Request;
+import java.util.List;
+
+/**
+ * Makes a reducer pull the ranges from {@code startRange} to before {@code endRange} of each of
+ * {@code outputs}, and keep them under the lease {@code taskId}. A failure names the holder that
+ * did not answer, if any.
+ *
+ * @param openIds see {@link ReleaseLease}
+ * @param plannedBytes the records' size in the unit of {@link RecordLayout#getPlannedBytes}
+ * @param relayIds the workers of the relay grid, or none to call the holders directly
+ */
+public record LoadTask(
+    JobTag tag,
+    long taskId,
+    long[] openIds,
+    long stageId,
+    List<Output> outputs,
+    int startRange,
+    int endRange,
+    long plannedBytes,
+    List<String> relayIds)
+    implements Request<Acknowledgement> {
+
+  public record Output(String holderId, long outputId) {}
+}

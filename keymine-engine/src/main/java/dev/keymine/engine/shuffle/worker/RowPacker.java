@@ -1,0 +1,228 @@
+package dev.keymine.engine.shuffle.worker;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.cluster.MemoryBudget.Use;
+import dev.keymine.engine.encoding.Chunk;
+import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.engine.shuffle.protocol.FrequentTuples;
+import dev.keymine.engine.shuffle.protocol.PackRows;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.kernel.record.ShuffleKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Packs the records of some chunks for one {@link PackRows}, as sorted runs. */
+final class RowPacker {
+  private static final long MIN_RUN_BYTES = 64 << 10;
+
+  /** A run that fits the CPU's caches is sorted fastest. */
+  private static final long CACHED_RUN_BYTES = 512 << 10;
+
+  private static final long MAX_RUN_BYTES = 16 << 20;
+
+  /** A run has this much for each range, so that a slice is not copied in tiny pieces. */
+  private static final long RANGE_BYTES = 4 << 10;
+
+  /** A run is in the record buffer, which doubles, and in its sorted copy. */
+  private static final int RUN_COPY_COUNT = 3;
+
+  /** The most rows that one compute task reads, which bounds its duration. */
+  private static final int MAX_TASK_ROW_COUNT = 1 << 17;
+
+  private final WorkerContext context;
+  private final PackRows request;
+  private final Compute compute;
+  private final List<Chunk> chunks;
+  private final StageOutput output;
+  private final List<StreamState> streams = new ArrayList<>();
+  private final long chunkBufferBytes;
+  private final long runBytes;
+  private final boolean hasAllBuckets;
+
+  private final class StreamState {
+    final StreamPlan plan;
+    final @Nullable ConflictFilter conflictFilter;
+    final AtomicIntegerArray keptCountsByTuple;
+    final AtomicInteger nextChunkIndex = new AtomicInteger();
+    final AtomicLong skippedRowCount = new AtomicLong();
+
+    StreamState(StreamPlan plan) {
+      this.plan = plan;
+      conflictFilter = plan.conflicts() == null ? null : new ConflictFilter(plan.conflicts());
+      keptCountsByTuple =
+          plan.frequentTuples() == null
+              ? new AtomicIntegerArray(0)
+              : plan.frequentTuples().createCounts();
+    }
+
+    boolean hasChunks() {
+      return nextChunkIndex.get() < chunks.size();
+    }
+  }
+
+  RowPacker(WorkerContext context, PackRows request, List<Chunk> chunks, StageOutput output) {
+    this.context = context;
+    this.request = request;
+    this.compute = context.getCompute(request.tag());
+    this.chunks = chunks;
+    this.output = output;
+    for (StreamPlan plan : request.streams()) {
+      streams.add(new StreamState(plan));
+    }
+    chunkBufferBytes = estimateChunkBufferBytes();
+    long budgetBytes = getShareBytes() / compute.getThreadCount() - chunkBufferBytes;
+    runBytes =
+        Math.clamp(
+            budgetBytes / RUN_COPY_COUNT,
+            MIN_RUN_BYTES,
+            Math.clamp(RANGE_BYTES * request.rangeCount(), CACHED_RUN_BYTES, MAX_RUN_BYTES));
+    boolean allBuckets = true;
+    for (short range : request.rangeByBucket()) {
+      allBuckets &= range >= 0;
+    }
+    hasAllBuckets = allBuckets;
+  }
+
+  /** Fills the output, and returns the receipt of each stream. */
+  List<PackRows.StreamReceipt> packRows() {
+    long rowCount = Chunk.countRows(chunks);
+    long totalBytes = 0;
+    for (StreamState stream : streams) {
+      totalBytes += rowCount * stream.plan.layout().getWordCount() * Long.BYTES;
+    }
+    long threadBytes = RUN_COPY_COUNT * Math.min(runBytes, totalBytes);
+    int threadCount = countThreads(threadBytes + chunkBufferBytes);
+    // A pool whose share is below the chunk buffers of one thread must still be able to pack.
+    long reservedBytes =
+        Math.max(
+            threadCount * threadBytes,
+            Math.min(threadCount * (threadBytes + chunkBufferBytes), getShareBytes()));
+    try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
+      memory.reserve(reservedBytes);
+      Futures.runForEach(
+          IntStream.range(0, threadCount).boxed().toList(), threadCount, this::packStreams);
+    }
+    List<PackRows.StreamReceipt> receipts = new ArrayList<>();
+    for (StreamState stream : streams) {
+      // From the stored runs, so that the receipt adds up to the rows only if none is lost.
+      long[] counts = output.countBytes(receipts.size(), request.rangeCount());
+      Arrays.setAll(counts, range -> counts[range] / stream.plan.layout().getByteCount());
+      receipts.add(
+          new PackRows.StreamReceipt(
+              counts,
+              stream.skippedRowCount.get(),
+              stream.conflictFilter != null && stream.conflictFilter.isTruncated()));
+    }
+    return receipts;
+  }
+
+  private long getShareBytes() {
+    return MemoryBudget.of(context.memory()).getBytes(Use.PACK_BUFFERS);
+  }
+
+  /**
+   * Returns the size of a thread's selection, and of the records by which a chunk exceeds a run.
+   */
+  private long estimateChunkBufferBytes() {
+    long maxRowCount = 0;
+    for (Chunk chunk : chunks) {
+      maxRowCount = Math.max(maxRowCount, chunk.getRowCount());
+    }
+    long maxWordCount = 0;
+    for (StreamState stream : streams) {
+      maxWordCount = Math.max(maxWordCount, stream.plan.layout().getWordCount());
+    }
+    return maxRowCount * (RowSelection.BYTES_PER_ROW + maxWordCount * Long.BYTES + Short.BYTES);
+  }
+
+  private int countThreads(long bytesPerThread) {
+    long fittingCount = Math.max(1, getShareBytes() / Math.max(1, bytesPerThread));
+    return (int)
+        Math.min(fittingCount, Math.min(compute.getThreadCount(), chunks.size() * streams.size()));
+  }
+
+  private void packStreams(int threadIndex) {
+    RowSelection selection = new RowSelection(chunks);
+    for (int i = 0; i < streams.size(); i++) {
+      // Threads start on different streams, so that fewer of them buffer each stream.
+      int streamIndex =
+          (i + threadIndex * streams.size() / compute.getThreadCount()) % streams.size();
+      StreamState stream = streams.get(streamIndex);
+      RecordBuffer buffer = new RecordBuffer(stream.plan.layout(), request.rangeCount());
+      while (stream.hasChunks() || buffer.getSizeBytes() > 0) {
+        compute
+            .call(() -> packRun(stream, selection, buffer))
+            .ifPresent(run -> output.addRun(streamIndex, run));
+      }
+    }
+  }
+
+  /** Returns the next run, unless the task has ended before that was full. */
+  private Optional<SortedRun> packRun(
+      StreamState stream, RowSelection selection, RecordBuffer buffer) {
+    int scannedRowCount = 0;
+    while (buffer.getSizeBytes() < runBytes) {
+      if (scannedRowCount >= MAX_TASK_ROW_COUNT) {
+        return Optional.empty();
+      }
+      int chunkIndex = stream.nextChunkIndex.getAndIncrement();
+      if (chunkIndex >= chunks.size()) {
+        break;
+      }
+      Chunk chunk = chunks.get(chunkIndex);
+      selectRows(stream, chunk, selection);
+      int recordCount = buffer.append(selection, stream.plan.key(), request.rangeByBucket());
+      stream.skippedRowCount.addAndGet(chunk.getRowCount() - recordCount);
+      scannedRowCount += chunk.getRowCount();
+    }
+    return buffer.getSizeBytes() == 0 ? Optional.empty() : Optional.of(buffer.flush());
+  }
+
+  private void selectRows(StreamState stream, Chunk chunk, RowSelection selection) {
+    selection.selectAll(chunk);
+    for (BucketFilter filter : stream.plan.scope()) {
+      selection.apply(filter);
+    }
+    ShuffleKey key = stream.plan.key();
+    selection.computeKeys(key, stream.plan.nullsDistinct());
+    if (!hasAllBuckets || stream.plan.nullsDistinct()) {
+      flagOmittedBuckets(selection, key, request.rangeByBucket());
+      selection.removeDropped();
+    }
+    if (stream.conflictFilter != null) {
+      stream.conflictFilter.apply(selection);
+    }
+    // This filter is the last, because every row that it counts as kept must be packed.
+    FrequentTuples tuples = stream.plan.frequentTuples();
+    if (tuples != null) {
+      tuples.flagSurplusRows(
+          selection,
+          stream.keptCountsByTuple,
+          FrequentTuples.KEPT_ROW_COUNT,
+          selection.getKeys(),
+          selection.getDropped());
+      selection.removeDropped();
+      selection.computeKeys(key, /* dropNulls= */ false);
+    }
+  }
+
+  private static void flagOmittedBuckets(
+      RowSelection selection, ShuffleKey key, short[] rangeByBucket) {
+    long[] keys = selection.getKeys();
+    boolean[] dropped = selection.getDropped();
+    for (int i = 0; i < selection.getRowCount(); i++) {
+      dropped[i] |= rangeByBucket[key.getBucket(keys[i], rangeByBucket.length)] < 0;
+    }
+  }
+}

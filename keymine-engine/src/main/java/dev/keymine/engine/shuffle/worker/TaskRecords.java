@@ -1,0 +1,188 @@
+package dev.keymine.engine.shuffle.worker;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.Compute;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.common.Memory;
+import dev.keymine.engine.runtime.JobRegistry;
+import dev.keymine.engine.shuffle.protocol.PullSlice;
+import dev.keymine.engine.shuffle.protocol.StreamInput;
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.rpc.ByteSlice;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The records that a reducer has pulled for one task. */
+public final class TaskRecords implements JobRegistry.Resource {
+
+  private final Memory memory;
+  private final Map<Integer, StreamSlot> partitionedStreams = new ConcurrentHashMap<>();
+
+  @GuardedBy("this")
+  private final Map<BlockId, ByteSlice> blocks = new HashMap<>();
+
+  @GuardedBy("this")
+  private long receivedBytes;
+
+  @GuardedBy("this")
+  private long reservedBytes;
+
+  @GuardedBy("this")
+  private boolean released;
+
+  // Generated equals and hashCode methods would cost tens of milliseconds at startup.
+  private record BlockId(long outputId, int firstRun, int streamIndex) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof BlockId id
+          && id.outputId == outputId
+          && id.firstRun == firstRun
+          && id.streamIndex == streamIndex;
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(outputId) + firstRun;
+    }
+  }
+
+  private static final class StreamSlot {
+    final ReentrantLock lock = new ReentrantLock();
+    long @Nullable [][] partitions;
+    @Nullable List<ByteSlice> blocks;
+  }
+
+  TaskRecords(Memory memory) {
+    this.memory = memory;
+  }
+
+  /** Makes sure that memory is reserved for {@code recordBytes} of records in all. */
+  synchronized void reserve(long recordBytes) {
+    if (released) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "The task has been released");
+    }
+    long missingBytes = (long) (recordBytes * RecordLayout.MEMORY_FACTOR) - reservedBytes;
+    if (missingBytes > 0) {
+      memory.reserve(missingBytes);
+      reservedBytes += missingBytes;
+    }
+  }
+
+  /** Ignores a repeated page. */
+  synchronized void addPage(PullSlice request, PullSlice.Page page) {
+    for (PullSlice.Block block : page.blocks()) {
+      BlockId id = new BlockId(request.outputId(), request.firstRun(), block.streamIndex());
+      if (!blocks.containsKey(id)) {
+        reserve(receivedBytes + block.records().length());
+        blocks.put(id, block.records());
+        receivedBytes += block.records().length();
+      }
+    }
+  }
+
+  /**
+   * Returns the records of a stream, partitioned by key, as word-aligned records and a word of
+   * padding. Throws {@code STATE_LOST} unless there are exactly {@code expectedRecordCount}.
+   */
+  public long[][] getPartitions(
+      StreamInput input, long expectedRecordCount, int partitionCount, Compute compute) {
+    return partitionStream(input, expectedRecordCount, partitionCount, compute, _ -> {});
+  }
+
+  /** As {@link #getPartitions}, but with only as many equal records as their agree sets need. */
+  public long[][] getDeduplicatedPartitions(
+      StreamInput input, long expectedRecordCount, int partitionCount, Compute compute) {
+    return partitionStream(
+        input,
+        expectedRecordCount,
+        partitionCount,
+        compute,
+        partitions -> DuplicateRecordFilter.removeDuplicates(partitions, input, compute));
+  }
+
+  /** Returns the blocks of a stream as they were sent, and fails as {@link #getPartitions} does. */
+  public List<ByteSlice> getBlocks(StreamInput input, long expectedRecordCount) {
+    StreamSlot slot = getSlot(input);
+    slot.lock.lock();
+    try {
+      if (slot.blocks == null) {
+        slot.blocks = takeBlocks(input, expectedRecordCount);
+      }
+      return slot.blocks;
+    } finally {
+      slot.lock.unlock();
+    }
+  }
+
+  @Override
+  public synchronized void release() {
+    released = true;
+    memory.release(reservedBytes);
+    reservedBytes = 0;
+    blocks.clear();
+    partitionedStreams.clear();
+  }
+
+  private StreamSlot getSlot(StreamInput input) {
+
+    return partitionedStreams.computeIfAbsent(input.streamIndex(), _ -> new StreamSlot());
+  }
+
+  private long[][] partitionStream(
+      StreamInput input,
+      long expectedRecordCount,
+      int partitionCount,
+      Compute compute,
+      Consumer<long[][]> filter) {
+    StreamSlot slot = getSlot(input);
+    slot.lock.lock();
+    try {
+      if (slot.partitions == null) {
+        reservePadding(input.layout(), expectedRecordCount);
+        long[][] partitions =
+            RecordPartitioner.partitionRecords(
+                takeBlocks(input, expectedRecordCount), input, partitionCount, compute);
+        filter.accept(partitions);
+        slot.partitions = partitions;
+      }
+      return slot.partitions;
+    } finally {
+      slot.lock.unlock();
+    }
+  }
+
+  private synchronized List<ByteSlice> takeBlocks(StreamInput input, long expectedRecordCount) {
+
+    List<ByteSlice> accepted = new ArrayList<>();
+    long recordCount = 0;
+    for (Iterator<Map.Entry<BlockId, ByteSlice>> iterator = blocks.entrySet().iterator();
+        iterator.hasNext(); ) {
+      Map.Entry<BlockId, ByteSlice> block = iterator.next();
+      if (block.getKey().streamIndex() == input.streamIndex()) {
+        accepted.add(block.getValue());
+        recordCount += block.getValue().length() / input.layout().getByteCount();
+        iterator.remove();
+      }
+    }
+    if (recordCount != expectedRecordCount) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST,
+          "Task %d has recordCount=%d, but the receipts add up to %d"
+              .formatted(input.taskId(), recordCount, expectedRecordCount));
+    }
+    return accepted;
+  }
+
+  private synchronized void reservePadding(RecordLayout layout, long recordCount) {
+    receivedBytes += (long) (recordCount * (layout.getPlannedBytes() - layout.getByteCount()));
+    reserve(receivedBytes);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.keymine.engine.shuffle.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.engine.shuffle.protocol.PullSlice;
+import dev.keymine.storage.file.SharedDisk;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StageOutputTest {
+  private static final int RUN_COUNT = 20;
+  private static final int RANGE_BYTES = 3000;
+  private static final int GAP_BYTES = 8;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 200_000, 1 << 20})
+  void servesEqualSlicesFromMemoryAndDisk(long poolBytes) {
+    MemoryPool pool = new MemoryPool(poolBytes);
+    StageOutput output = createOutput(pool);
+
+    assertThat(pool.getReservedBytes()).isLessThanOrEqualTo(poolBytes / 3);
+    assertThat(readSlice(output)).isEqualTo(createExpectedSlice());
+    output.close();
+    assertThat(pool.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void yieldsItsMemoryToAReservation() {
+    MemoryPool pool = new MemoryPool(1 << 20);
+    StageOutput output = createOutput(pool);
+    assertThat(pool.getReservedBytes()).isPositive();
+
+    pool.reserve(1 << 20);
+
+    assertThat(readSlice(output)).isEqualTo(createExpectedSlice());
+    output.close();
+  }
+
+  @Test
+  void refusesToServeOnceClosed() {
+    StageOutput output = createOutput(new MemoryPool(1 << 20));
+
+    output.close();
+
+    assertThatThrownBy(() -> readSlice(output)).hasMessageContaining("has been released");
+  }
+
+  /** Each run has three ranges, each of which repeats its own byte. */
+  private StageOutput createOutput(MemoryPool pool) {
+    OutputMemory memory = new OutputMemory(pool);
+    StageOutput output = new StageOutput(memory, new SharedDisk(directory), 10_000);
+    memory.addOutput(output);
+    int[] offsets =
+        IntStream.rangeClosed(0, 3).map(range -> range * (RANGE_BYTES + GAP_BYTES)).toArray();
+    for (int run = 0; run < RUN_COUNT; run++) {
+      byte[] data = new byte[offsets[3]];
+      for (int range = 0; range < 3; range++) {
+        Arrays.fill(data, offsets[range], offsets[range] + RANGE_BYTES, (byte) (3 * run + range));
+      }
+      output.addRun(0, new SortedRun(data, offsets, GAP_BYTES));
+    }
+    return output;
+  }
+
+  private static byte[] createExpectedSlice() {
+    byte[] expected = new byte[2 * RUN_COUNT * RANGE_BYTES];
+    for (int piece = 0; piece < 2 * RUN_COUNT; piece++) {
+      Arrays.fill(
+          expected,
+          piece * RANGE_BYTES,
+          (piece + 1) * RANGE_BYTES,
+          (byte) (piece / 2 * 3 + 1 + piece % 2));
+    }
+    return expected;
+  }
+
+  /** Returns the ranges 1 and 2. */
+  private static byte[] readSlice(StageOutput output) {
+    JobTag tag = new JobTag("job", 1, "user", JobOptions.Priority.NORMAL);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    for (int run = 0; run >= 0; ) {
+      PullSlice.Page page = output.readPage(new PullSlice(tag, 1, output.outputId, 1, 3, run));
+      page.blocks()
+          .forEach(block -> bytes.write(block.records().data(), 0, block.records().length()));
+      run = page.nextRun();
+    }
+    return bytes.toByteArray();
+  }
+}

@@ -1,0 +1,107 @@
+package dev.keymine.kernel.region;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
+import dev.keymine.lattice.MaximalSetFilter;
+import dev.keymine.lattice.PackedSets;
+import dev.keymine.lattice.SetList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one reducer keeps of a region from one {@link RegionRound} to the next: its agree sets and
+ * its plans. The public methods may be called while a round runs.
+ */
+public final class RegionState {
+  /** Fewer sets are indexed on the calling thread. */
+  private static final int MAX_SMALL_SET_COUNT = 1024;
+
+  /** The task's sets, the index, and the plan of the whole region. */
+  private static final int SET_COPY_COUNT = 3;
+
+  final KernelSelector kernels;
+  final RoundTask task;
+  final RowComparator comparator;
+  final SetIndex sets;
+
+  // Only the running round uses these.
+  PlanTree tree;
+  long treeWorkCount;
+  @Nullable PlanNode root;
+
+  private final Semaphore reportPermit = new Semaphore(1);
+
+  /** The sets that the rounds have found, less those that were reported. */
+  @GuardedBy("this")
+  private SetList witnesses;
+
+  private RegionState(KernelSelector kernels, RoundTask task) {
+    this.kernels = kernels;
+    this.task = task;
+    comparator = new RowComparator(kernels, task);
+    sets = new SetIndex(kernels, task.agreeSets(), task.region().allowed());
+    tree = new PlanTree(comparator.setWordCount, task.agreeSets()[0].length);
+    witnesses = new SetList(comparator.setWordCount);
+  }
+
+  public static RegionState create(KernelSelector kernels, RoundTask task, Compute compute) {
+    return task.agreeSets()[0].length <= MAX_SMALL_SET_COUNT
+        ? new RegionState(kernels, task)
+        : compute.call(() -> new RegionState(kernels, task));
+  }
+
+  /** Adds word-major agree sets that others have found. The rounds prune by them from now on. */
+  public void addSets(long[][] agreeSets) {
+    sets.addSets(agreeSets);
+  }
+
+  /**
+   * Passes the maximal ones of the unreported witnesses to {@code report}. They count as reported
+   * once that has returned, and a concurrent call waits until then.
+   */
+  public void reportWitnesses(Compute compute, Consumer<PackedSets> report) {
+    Futures.runWithPermits(
+        reportPermit,
+        1,
+        () -> {
+          long[][] found = copyWitnesses();
+          report.accept(
+              PackedSets.packSets(
+                  MaximalSetFilter.retainMaximal(found, task.coverRhs(), compute), compute));
+          removeWitnesses(found[0].length);
+        });
+  }
+
+  /** Returns the memory that this state takes between two rounds. */
+  public long countBytes() {
+    return (long) SET_COPY_COUNT * Long.BYTES * comparator.setWordCount * countSets()
+        + tree.getByteCount();
+  }
+
+  long countSets() {
+    return (long) task.agreeSets()[0].length + sets.countAddedSets();
+  }
+
+  /** A set is listed for a report before any thread can prune by it. */
+  void addWitness(long[] agreeSet) {
+    synchronized (this) {
+      witnesses.add(agreeSet);
+    }
+    sets.addSet(agreeSet);
+  }
+
+  private synchronized long[][] copyWitnesses() {
+    return SetList.concatenate(comparator.setWordCount, List.of(witnesses));
+  }
+
+  private synchronized void removeWitnesses(int count) {
+    SetList rest = new SetList(comparator.setWordCount);
+    for (int i = count; i < witnesses.size(); i++) {
+      rest.add(witnesses.getWords(), i);
+    }
+    witnesses = rest;
+  }
+}
