@@ -48,6 +48,15 @@ public record RecordLayout(int[] columnIndexes, int[] offsets) {
     return extended;
   }
 
+  /** Returns this layout without a fingerprint, and with each field padded to whole bytes. */
+  public RecordLayout alignFields() {
+    int[] widths = new int[columnIndexes.length];
+    for (int field = 0; field < widths.length; field++) {
+      widths[field] = Math.ceilDiv(getCodeBits(field), Byte.SIZE) * Byte.SIZE;
+    }
+    return create(0, columnIndexes, widths);
+  }
+
   public boolean hasRowCount() {
     return columnIndexes.length > 0 && columnIndexes[0] == ROW_COUNT_COLUMN;
   }

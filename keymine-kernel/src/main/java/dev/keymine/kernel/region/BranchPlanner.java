@@ -331,7 +331,7 @@ public final class BranchPlanner {
     return count;
   }
 
-  private static boolean intersects(long[] first, long[] second) {
+  static boolean intersects(long[] first, long[] second) {
     long common = 0;
     for (int w = 0; w < first.length; w++) {
       common |= first[w] & second[w];

@@ -1,73 +1,99 @@
 package dev.keymine.kernel.region;
 
+import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.region.GroupStack.Group;
 import dev.keymine.lattice.ColumnSet;
-import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.ObjLongConsumer;
 
 /**
- * Compares the rows of a group with its first. That gives the group's constant columns, and its
- * <em>partners</em>: rows such that every pair that differs on an RHS has one of them. If the
- * right-hand sides rarely differ, those are few.
+ * Finds the constant columns of a group, and its <em>partners</em>: rows such that every pair that
+ * differs on an RHS has one of them. If the right-hand sides rarely differ, those are few.
  */
 final class GroupScan {
   /** More differing rows than this are not listed. */
   static final int MAX_LISTED_COUNT = 1024;
 
+  /** All rows of a smaller group are partners, since finding fewer costs more than it saves. */
+  private static final int MIN_COMPARED_SIZE = 24;
+
+  /** All rows are partners if over half of this many first rows differ. */
+  private static final int TRIAL_ROW_COUNT = 16;
+
   /** If the group fits, the first word of the agree set of each row with the scan's first. */
   final Signatures signatures;
 
-  /** The rows that were compared. */
+  /** The rows that were scanned. */
   long rowCount;
 
-  private final RowComparator comparator;
   private final SplittableRandom random = new SplittableRandom(1);
   private final SetBuffer pairs;
+  private final long[] differences;
 
   /** The positions of the first rows that differ from the first row on an RHS. */
   private final int[] differingPositions = new int[MAX_LISTED_COUNT + PairFilter.BATCH_SIZE];
 
   private int differingCount;
-  private long[] records = {};
+
+  /** The end of the rows that have been compared with the first. */
+  private int comparedEnd;
+
+  private RecordArray records;
   private int[] rows = {};
   private int start;
   private int end;
 
-  GroupScan(RowComparator comparator, int maxScreenedSize) {
-    this.comparator = comparator;
+  GroupScan(RowComparator alignedComparator, int maxScreenedSize) {
+    records = new RecordArray(new long[0], alignedComparator, null);
+    differences = new long[alignedComparator.recordWordCount + 2];
     signatures = new Signatures(maxScreenedSize);
-    pairs = new SetBuffer(comparator.setWordCount + 1);
+    pairs = new SetBuffer(alignedComparator.setWordCount + 1);
     pairs.reserveSets(PairFilter.BATCH_SIZE);
   }
 
   /** Scans {@code group}, to which the other methods then apply, and returns its constants. */
-  ColumnSet scanGroup(long[] groupRecords, GroupStack stack, Group group, ColumnSet rhs) {
+  ColumnSet scanGroup(RecordArray groupRecords, GroupStack stack, Group group) {
     records = groupRecords;
     rows = stack.rows;
     start = group.start();
     end = group.end();
-    differingCount = 0;
+    differingCount = MAX_LISTED_COUNT;
+    comparedEnd = start + 1;
     rowCount += group.getSize();
     signatures.size = group.getSize() <= signatures.capacity ? group.getSize() : 0;
-    signatures.words[0] = -1;
-    long[] constants = new long[comparator.setWordCount];
-    Arrays.fill(constants, -1);
-    for (int from = start + 1; from < end; from += pairs.size) {
-      pairs.size = Math.min(PairFilter.BATCH_SIZE, end - from);
-      listPairs(start, from, pairs.size, pairs.words[constants.length], 0);
-      comparator.comparePairs(records, pairs);
-      for (int w = 0; w < constants.length; w++) {
-        constants[w] &= intersectWords(pairs.words[w], pairs.size);
-      }
-      if (signatures.size > 0) {
-        System.arraycopy(pairs.words[0], 0, signatures.words, from - start, pairs.size);
-      }
-      if (differingCount < MAX_LISTED_COUNT) {
-        addDifferingRows(from, rhs.words());
-      }
+    return records.comparator.findConstants(records.words, rows, start, end, differences);
+  }
+
+  boolean hasSeveralCodes(int column) {
+    RowComparator comparator = records.comparator;
+    return (RecordLayout.readBits(differences, 0, comparator.getOffset(column))
+            & RecordLayout.createMask(comparator.getCodeBits(column)))
+        != 0;
+  }
+
+  /**
+   * Reduces the partners to the rows that differ from the first on {@code rhs}, if those are few.
+   */
+  void selectPartners(ColumnSet rhs) {
+    if (end - start < MIN_COMPARED_SIZE) {
+      return;
     }
-    return new ColumnSet(constants);
+    differingCount = 0;
+    addDifferingRows(TRIAL_ROW_COUNT, rhs.words());
+    if (differingCount > TRIAL_ROW_COUNT * 3 / 4) {
+      differingCount = MAX_LISTED_COUNT;
+    }
+    while (comparedEnd < end && differingCount < MAX_LISTED_COUNT) {
+      addDifferingRows(PairFilter.BATCH_SIZE, rhs.words());
+    }
+  }
+
+  /** Completes the agree sets in {@link #signatures}. It must precede {@link #movePartners}. */
+  void compareRemainingRows() {
+    signatures.words[0] = -1;
+    while (comparedEnd < end) {
+      compareNextRows(PairFilter.BATCH_SIZE);
+    }
   }
 
   int getPartnerCount() {
@@ -114,9 +140,9 @@ final class GroupScan {
               : random.nextInt(start, end);
       int second = random.nextInt(start, end - 1);
       listPairs(
-          first, second < first ? second : second + 1, 1, pairs.words[comparator.setWordCount], i);
+          first, second < first ? second : second + 1, 1, pairs.words[pairs.words.length - 1], i);
     }
-    comparator.comparePairs(records, pairs);
+    records.comparePairs(pairs, 0);
     return pairs;
   }
 
@@ -124,19 +150,20 @@ final class GroupScan {
    * Gives {@code consumer} the agree sets and rows of pairs that together differ on {@code rhs}.
    */
   void findViolations(ColumnSet rhs, ObjLongConsumer<long[]> consumer) {
-    ColumnSet agreeSet = new ColumnSet(new long[comparator.setWordCount]);
+    ColumnSet agreeSet = new ColumnSet(new long[rhs.words().length]);
     ColumnSet rest = rhs;
     for (int i = start + 1; !rest.isEmpty(); i++) {
-      comparator.compareRows(records, rows[start], rows[i], agreeSet.words());
+      records.comparator.compareRows(records.words, rows[start], rows[i], agreeSet.words());
       if (!agreeSet.containsAll(rest)) {
-        consumer.accept(agreeSet.words(), (long) rows[start] << 32 | rows[i]);
+        consumer.accept(
+            agreeSet.words(), records.findPartitionRows((long) rows[start] << 32 | rows[i]));
         rest = rest.intersect(agreeSet);
       }
     }
   }
 
   /** Writes the pairs of the row at {@code partner} and the {@code count} rows at {@code from}. */
-  void listPairs(int partner, int from, int count, long[] target, int offset) {
+  private void listPairs(int partner, int from, int count, long[] target, int offset) {
     int[] source = rows;
     long first = (long) source[partner] << 32;
     for (int i = 0; i < count; i++) {
@@ -144,15 +171,19 @@ final class GroupScan {
     }
   }
 
-  private static long intersectWords(long[] words, int count) {
-    long intersection = -1;
-    for (int i = 0; i < count; i++) {
-      intersection &= words[i];
+  private void compareNextRows(int maxCount) {
+    pairs.size = Math.min(maxCount, end - comparedEnd);
+    listPairs(start, comparedEnd, pairs.size, pairs.words[pairs.words.length - 1], 0);
+    records.comparePairs(pairs, 0);
+    if (signatures.size > 0) {
+      System.arraycopy(pairs.words[0], 0, signatures.words, comparedEnd - start, pairs.size);
     }
-    return intersection;
+    comparedEnd += pairs.size;
   }
 
-  private void addDifferingRows(int from, long[] rhs) {
+  private void addDifferingRows(int maxCount, long[] rhs) {
+    int from = comparedEnd;
+    compareNextRows(maxCount);
     long[] firstWords = pairs.words[0];
     long firstRhs = rhs[0];
     int count = differingCount;

@@ -18,36 +18,39 @@ final class GroupSearch {
   /** With only new rows as partners, a group of this many chunks is still worth screening. */
   private static final int SCREENED_CHUNK_COUNT = 2;
 
-  /** Pairs are handed to the filter in blocks of this size. */
-  private static final int BLOCK_SIZE = GroupScan.MAX_LISTED_COUNT;
-
   final PairChecker checker;
 
   private final RoundState round;
   private final PairFilter filter;
   private final GroupSplitter splitter;
+  private final RecordAligner aligner;
   private final GroupScan scan;
   private final ScreenPlanner screenPlanner;
   private final long[] screenedPairs;
   private GroupStack stack = new GroupStack(0, new int[0]);
-  private long[] records = {};
+  private RecordArray partitionRecords;
+  private RecordArray records;
   private long screenWorkCount;
 
   GroupSearch(RoundState round) {
     this.round = round;
     RoundLimits limits = round.budget.limits();
     checker = new PairChecker(round);
-    filter = new PairFilter(round, checker, Math.max(BLOCK_SIZE, limits.chunkRowCount()));
+    filter = new PairFilter(round, checker);
     boolean hasNewRows = round.task.lostSets() != null;
-    splitter = new GroupSplitter(round.comparator, filter, limits, hasNewRows);
+    splitter = new GroupSplitter(filter, limits, hasNewRows);
+    aligner =
+        new RecordAligner(
+            round.task.layout(), round.alignedComparator, round.budget.maxCopiedRowCount());
+    partitionRecords = new RecordArray(new long[0], round.comparator, null);
+    records = partitionRecords;
     scan =
         new GroupScan(
-            round.comparator,
+            round.alignedComparator,
             hasNewRows
                 ? SCREENED_CHUNK_COUNT * limits.chunkRowCount()
                 : Math.min(MAX_SCREENED_SIZE, limits.chunkRowCount()));
-    screenPlanner =
-        new ScreenPlanner(round.kernels, round.sets, round.comparator, round.task.closures());
+    screenPlanner = new ScreenPlanner(round.kernels, round.sets, round.task.closures());
     screenedPairs = new long[Signatures.BLOCK_SIZE * scan.signatures.capacity];
   }
 
@@ -58,8 +61,7 @@ final class GroupSearch {
 
   void startStack(GroupStack groups) {
     stack = groups;
-    records = round.partitions[groups.partition];
-    filter.startPartition(groups.partition);
+    partitionRecords = new RecordArray(round.partitions[groups.partition], round.comparator, null);
     // A whole partition is listed only now, so that the queue takes no memory.
     if (groups.rows.length == 0) {
       groups.rows = new int[round.countRows(groups.partition)];
@@ -73,10 +75,37 @@ final class GroupSearch {
     while (!stack.isEmpty()
         && getWorkCount() < startWorkCount + workCount
         && !round.isCancelled()) {
-      searchBranch(stack.pop());
+      searchBranch(popGroup());
     }
     filter.flushPairs();
     return getWorkCount() - startWorkCount;
+  }
+
+  /**
+   * Pops a group, copies its records if it is the first on its path that fits, and selects them.
+   */
+  private Group popGroup() {
+    Group group = stack.pop();
+    if (stack.getCopy() == null && isWorthCopying(group)) {
+      // The waiting pairs may be in the arrays that the copy overwrites.
+      filter.flushPairs();
+      group = aligner.copyGroup(partitionRecords.words, stack, group);
+    }
+    RecordArray groupRecords = Objects.requireNonNullElse(stack.getCopy(), partitionRecords);
+    if (groupRecords != records) {
+      records = groupRecords;
+      filter.startRecords(stack.partition, records);
+    }
+    return group;
+  }
+
+  /** A large group of several codes is cut first, since its pieces fit the cache better. */
+  private boolean isWorthCopying(Group group) {
+    return round.kernels.getKernel().prefersAlignedRecords()
+        && group.getSize()
+            <= (group.shift() == Long.SIZE
+                ? round.budget.maxCopiedRowCount()
+                : round.budget.limits().chunkRowCount());
   }
 
   private void searchBranch(Group group) {
@@ -114,13 +143,19 @@ final class GroupSearch {
   /** Hands a group whose rows have one code in its first branch to the node of that branch. */
   private void enterChild(Group group, @Nullable PlanNode planned) {
     PairRegion subregion = planned == null ? createSubregion(group) : planned.plan.region();
-    ColumnSet constants = scan.scanGroup(records, stack, group, subregion.rhs());
-    // Distinct NULLs share a code, but do not agree.
-    if (scan.getPartnerCount() == 0
-        || !constants.containsAll(subregion.path())
-        || !constants.intersect(subregion.excluded()).isEmpty()) {
+    ColumnSet constants = scan.scanGroup(records, stack, group);
+    if (constants.containsAll(subregion.rhs())
+        || BranchPlanner.intersects(constants.words(), subregion.excluded().words())) {
       return;
     }
+    if (!constants.containsAll(subregion.path())) {
+      // Otherwise the rows have distinct NULLs, which share a code but do not agree.
+      if (scan.hasSeveralCodes(group.getBranch().column())) {
+        splitter.separateFirstCode(records, stack, group);
+      }
+      return;
+    }
+    scan.selectPartners(subregion.rhs());
     PlanNode child = planned;
     if (child == null) {
       ColumnOrder order =
@@ -166,7 +201,11 @@ final class GroupSearch {
       }
     }
     switch (method) {
-      case PAIR -> listAllPairs(group);
+      case PAIR -> {
+        scan.movePartners();
+        filter.addGroup(
+            node, stack.reserveCopy(group), group.start(), group.end(), scan.getPartnerCount());
+      }
       case SCREEN -> screenPairs(group, Objects.requireNonNull(screen));
       case SPLIT -> stack.push(group);
     }
@@ -181,22 +220,29 @@ final class GroupSearch {
   /** Returns the screen of a group's node, once its groups have cost as much as planning one. */
   private @Nullable PairScreen findScreen(Group group) {
     PlanNode node = group.node();
-    if (node.screen == null && !node.plan.region().isLimited()) {
+    PairScreen screen = node.screen;
+    // The layout changes when the vector kernel has been compiled.
+    if (screen != null && screen.aligned == records.comparator.aligned) {
+      return screen;
+    }
+    if (!node.plan.region().isLimited()) {
       node.unscreenedCost +=
           (float) GroupMethod.estimateUnscreenedCost(node, group.getSize(), scan.getPartnerCount());
       if (node.unscreenedCost > ScreenPlanner.estimateCost(node, round.budget.limits())) {
         node.unscreenedCost = 0;
-        node.tree.setScreen(
-            node,
-            screenPlanner.planScreen(node.plan, records, scan.samplePairs(PairFilter.BATCH_SIZE)));
+        screen =
+            screenPlanner.planScreen(node.plan, records, scan.samplePairs(PairFilter.BATCH_SIZE));
+        node.tree.setScreen(node, screen);
+        return screen;
       }
     }
-    return node.screen;
+    return null;
   }
 
   private void screenPairs(Group group, PairScreen screen) {
+    scan.compareRemainingRows();
     scan.movePartners();
-    screen.computeSignatures(records, stack.rows, group.start(), scan.signatures);
+    screen.computeSignatures(records.words, stack.rows, group.start(), scan.signatures);
     int stepSize = scan.signatures.capacity / group.getSize() * Signatures.BLOCK_SIZE;
     int end = Math.ceilDiv(scan.getPartnerCount(), Signatures.BLOCK_SIZE) * Signatures.BLOCK_SIZE;
     long passCount = 0;
@@ -207,8 +253,8 @@ final class GroupSearch {
               .getKernel()
               .screenPairs(screen, scan.signatures, i, Math.min(end, i + stepSize), screenedPairs);
       passCount += count;
-      for (int from = 0; from < count; from += BLOCK_SIZE) {
-        listScreenedPairs(group, from, Math.min(count, from + BLOCK_SIZE));
+      for (int from = 0; from < count; from += PairFilter.MAX_ADDED_COUNT) {
+        listScreenedPairs(group, from, Math.min(count, from + PairFilter.MAX_ADDED_COUNT));
       }
     }
     double pairCount = GroupMethod.countPairs(group.getSize(), scan.getPartnerCount());
@@ -228,21 +274,6 @@ final class GroupSearch {
       long pair = screenedPairs[i];
       target[offset + i] =
           (long) rows[start + (int) pair] << 32 | rows[start + (int) (pair >>> 32)];
-    }
-  }
-
-  /** Lists the pairs in blocks of rows, so that each row is read from memory once. */
-  private void listAllPairs(Group group) {
-    scan.movePartners();
-    for (int block = group.start(); block < group.end(); block += BLOCK_SIZE) {
-      int end = Math.min(block + BLOCK_SIZE, group.end());
-      for (int partner = group.start();
-          partner < group.start() + scan.getPartnerCount();
-          partner++) {
-        int from = Math.max(block, partner + 1);
-        scan.listPairs(
-            partner, from, end - from, filter.getRows(), filter.addPairs(group.node(), end - from));
-      }
     }
   }
 }

@@ -4,7 +4,6 @@ import dev.keymine.common.Hashes;
 import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.region.GroupStack.Group;
-import java.util.Arrays;
 
 /** Splits groups by a column, into the pairs of the small subgroups and the large subgroups. */
 final class GroupSplitter {
@@ -16,46 +15,38 @@ final class GroupSplitter {
 
   private static final int MIN_SLOT_BITS = 12;
 
-  private final RowComparator comparator;
+  /** The rows that are alone in their slot are all written below this position. */
+  private static final int FIRST_POSITION = 2;
+
   private final PairFilter filter;
   private final int maxPairedSize;
 
-  // By position in the group, which counts from 1.
+  // By position in the group.
   private final long[] codes;
   private final int[] groupRows;
+  private final char[] slots;
 
-  /** By position, how many rows up to this one have its slot, and then the previous one of them. */
-  private final int[] links;
+  /** By slot, its rows and then the position of the next one. All are 0 between splits. */
+  private final char[] counters;
 
-  /** Pairs of positions, the later one first. */
-  private final int[] pairs;
-
-  /** The positions at which a slot has got too many rows for pairs. */
-  private final int[] overflows;
-
-  /** By slot, the last position with it, plus the {@link #stamp} of that split. */
-  private final char[] lastPositions;
+  /** The slots with several rows, and then the end of the rows of each. */
+  private final char[] repeatedSlots;
 
   /** By slot, whether a new row of the group has it. Empty unless the records flag new rows. */
   private final byte[] newSlots;
 
-  private int stamp;
-
   /** The rows that were split. */
   long splitCount;
 
-  GroupSplitter(
-      RowComparator comparator, PairFilter filter, RoundLimits limits, boolean hasNewRows) {
-    this.comparator = comparator;
+  GroupSplitter(PairFilter filter, RoundLimits limits, boolean hasNewRows) {
     this.filter = filter;
     maxPairedSize = limits.maxPairedGroupSize();
     codes = new long[limits.chunkRowCount()];
-    groupRows = new int[codes.length + 1];
-    links = new int[codes.length + 1];
-    pairs = new int[codes.length];
-    overflows = new int[codes.length];
-    lastPositions = new char[1 << countSlotBits(codes.length)];
-    newSlots = new byte[hasNewRows ? lastPositions.length : 0];
+    groupRows = new int[codes.length];
+    slots = new char[codes.length];
+    counters = new char[1 << countSlotBits(codes.length)];
+    repeatedSlots = new char[codes.length];
+    newSlots = new byte[hasNewRows ? counters.length : 0];
   }
 
   /**
@@ -87,7 +78,7 @@ final class GroupSplitter {
    * {@code target}. Unless {@code needsOldPairs}, pairs of two old rows may be left out.
    */
   void splitGroup(
-      long[] records, GroupStack stack, Group whole, PlanNode target, boolean needsOldPairs) {
+      RecordArray records, GroupStack stack, Group whole, PlanNode target, boolean needsOldPairs) {
     splitCount += whole.getSize();
     int newCount = needsOldPairs ? -1 : stack.copyNewRows(whole, groupRows);
     if (newCount == 0) {
@@ -100,88 +91,132 @@ final class GroupSplitter {
       return;
     }
     int column = group.getBranch().column();
-    comparator.readCodes(records, stack.rows, group.start(), group.getSize(), column, codes);
-    System.arraycopy(stack.rows, group.start(), groupRows, 1, group.getSize());
-    int size = comparator.nullsDistinct ? removeNulls(group.getSize()) : group.getSize();
-    if (stamp + size > Character.MAX_VALUE) {
-      Arrays.fill(lastPositions, (char) 0);
-      stamp = 0;
-    }
+    int[] rows = stack.reserveCopy(group);
+    int size = group.getSize();
+    records.readCodes(rows, group.start(), size, column, codes);
+    System.arraycopy(rows, group.start(), groupRows, 0, size);
+    size = records.comparator.nullsDistinct ? removeNulls(size) : size;
     int slotBits = countSlotBits(size);
-    long multiplier = chooseMultiplier(column, slotBits);
-    int counts = linkRows(size, multiplier, slotBits);
-    int pairCount = (char) counts;
-    if (counts != pairCount) {
-      for (int i = 0, end = group.end(); i < counts >>> Character.SIZE; i++) {
-        long code = codes[overflows[i] - 1];
-        int last = lastPositions[(int) ((code * multiplier) >>> -slotBits)] - stamp;
-        if (!onlyNew || hasManyNewRows(last, group.newEnd())) {
-          end = pushSlot(stack, group, end, last, code);
-        }
-      }
-      pairCount = removeUnlinked(pairCount);
+    hashCodes(codes, size, chooseMultiplier(records, column, slotBits), slotBits, slots);
+    int slotCount = countRows(slots, size, counters, repeatedSlots);
+    assignPositions(slotCount);
+    scatterRows(groupRows, slots, size, counters, rows, group.end());
+    for (int i = 0; i < size; i++) {
+      counters[slots[i]] = 0;
     }
-    stamp += size;
-    pairCount = onlyNew ? removeOldPairs(pairCount, group.newEnd()) : pairCount;
-    while (pairCount > 0) {
-      pairCount = listPairs(pairCount, filter.addPairs(target, pairCount));
+    for (int i = 0, start = group.end() + FIRST_POSITION; i < slotCount; i++) {
+      int end = group.end() + repeatedSlots[i];
+      int partnerCount = onlyNew ? countNewRows(rows, start, end, group.newEnd()) : end - start - 1;
+      if (end - start <= maxPairedSize
+          || (onlyNew && partnerCount <= Math.ceilDiv(maxPairedSize, 2))) {
+        filter.addGroup(target, rows, start, end, partnerCount);
+      } else {
+        stack.push(group.createPiece(start, end, Long.SIZE));
+      }
+      start = end;
     }
   }
 
   /**
-   * Copies the old rows that share a slot with one of the {@code newCount} rows in {@link
-   * #groupRows} behind {@code group}, followed by those new rows.
+   * Divides a subgroup in which several codes have shared a slot: pushes the rows with the first
+   * code as a subgroup, and the others to be split again.
    */
-  private Group selectNewValues(long[] records, GroupStack stack, Group group, int newCount) {
+  void separateFirstCode(RecordArray records, GroupStack stack, Group group) {
+    int[] rows = stack.reserveCopy(group);
+    records.readCodes(rows, group.start(), group.getSize(), group.getBranch().column(), codes);
+    int middle = group.end();
+    int end = middle + group.getSize();
+    for (int i = 0, position = end; i < group.getSize(); i++) {
+      rows[codes[i] == codes[0] ? --position : middle++] = rows[group.start() + i];
+    }
+    if (middle - group.end() > 1) {
+      stack.push(group.createPiece(group.end(), middle, 0));
+    }
+    if (end - middle > 1) {
+      stack.push(group.createPiece(middle, end, Long.SIZE));
+    }
+  }
+
+  private static void hashCodes(
+      long[] codes, int size, long multiplier, int slotBits, char[] slots) {
+    for (int i = 0; i < size; i++) {
+      slots[i] = (char) ((codes[i] * multiplier) >>> -slotBits);
+    }
+  }
+
+  /** Counts the rows of each slot, and lists and counts the slots with more than one. */
+  private static int countRows(char[] slots, int size, char[] counters, char[] repeatedSlots) {
+    int slotCount = 0;
+    for (int i = 0; i < size; i++) {
+      char slot = slots[i];
+      int count = counters[slot]++;
+      repeatedSlots[slotCount] = slot;
+      slotCount += ((count ^ 1) - 1) >>> 31;
+    }
+    return slotCount;
+  }
+
+  private void assignPositions(int slotCount) {
+    for (int i = 0, position = FIRST_POSITION; i < slotCount; i++) {
+      int slot = repeatedSlots[i];
+      int count = counters[slot];
+      counters[slot] = (char) position;
+      position += count;
+      repeatedSlots[i] = (char) position;
+    }
+  }
+
+  private static void scatterRows(
+      int[] source, char[] slots, int size, char[] counters, int[] target, int offset) {
+    for (int i = 0; i < size; i++) {
+      target[offset + counters[slots[i]]++] = source[i];
+    }
+  }
+
+  /** New rows come first. */
+  private static int countNewRows(int[] rows, int start, int end, int newEnd) {
+    int position = start;
+    while (position < end - 1 && rows[position] < newEnd) {
+      position++;
+    }
+    return position - start;
+  }
+
+  /**
+   * Copies the {@code newCount} rows in {@link #groupRows} behind {@code group}, followed by the
+   * old rows that share a slot with one of them.
+   */
+  private Group selectNewValues(RecordArray records, GroupStack stack, Group group, int newCount) {
     int column = group.getBranch().column();
     int slotBits = countSlotBits(newCount);
-    long multiplier = chooseMultiplier(column, slotBits);
-    comparator.readCodes(records, groupRows, 1, newCount, column, codes);
+    long multiplier = chooseMultiplier(records, column, slotBits);
+    records.readCodes(groupRows, 0, newCount, column, codes);
+    hashCodes(codes, newCount, multiplier, slotBits, slots);
     for (int i = 0; i < newCount; i++) {
-      links[i + 1] = (int) ((codes[i] * multiplier) >>> -slotBits);
-      newSlots[links[i + 1]] = 1;
+      newSlots[slots[i]] = 1;
     }
     int[] rows = stack.reserveCopy(group);
-    int end = group.end();
+    System.arraycopy(groupRows, 0, rows, group.end(), newCount);
+    int end = group.end() + newCount;
     int lastNewRow = group.newEnd() - 1;
     for (int start = group.start(); start < group.end(); start += codes.length) {
       int count = Math.min(codes.length, group.end() - start);
-      comparator.readCodes(records, rows, start, count, column, codes);
+      records.readCodes(rows, start, count, column, codes);
       for (int i = 0; i < count; i++) {
         int row = rows[start + i];
         rows[end] = row;
         end += newSlots[(int) ((codes[i] * multiplier) >>> -slotBits)] & (lastNewRow - row) >>> 31;
       }
     }
-    for (int i = 1; i <= newCount; i++) {
-      newSlots[links[i]] = 0;
-      rows[end++] = groupRows[i];
+    for (int i = 0; i < newCount; i++) {
+      newSlots[slots[i]] = 0;
     }
     return group.createPiece(group.end(), end, group.shift());
   }
 
-  /** A slot with few new rows is paired whatever its size, since only their pairs are listed. */
-  private boolean hasManyNewRows(int last, int newEnd) {
-    int position = last;
-    for (int i = Math.ceilDiv(maxPairedSize, 2); i > 0; i--) {
-      position = (char) links[position];
-    }
-    return position != 0 && groupRows[position] < newEnd;
-  }
-
-  /** New rows come last, so a pair whose later row is old has no new one. */
-  private int removeOldPairs(int pairCount, int newEnd) {
-    int start = pairCount;
-    while (start > 0 && groupRows[pairs[start - 1] >>> Character.SIZE] < newEnd) {
-      start--;
-    }
-    System.arraycopy(pairs, start, pairs, 0, pairCount - start);
-    return pairCount - start;
-  }
-
   /** A narrow code is its own slot. */
-  private long chooseMultiplier(int column, int slotBits) {
-    return comparator.getCodeBits(column) <= slotBits ? 1L << -slotBits : Hashes.MULTIPLIER;
+  private static long chooseMultiplier(RecordArray records, int column, int slotBits) {
+    return records.comparator.getCodeBits(column) <= slotBits ? 1L << -slotBits : Hashes.MULTIPLIER;
   }
 
   /** Distinct NULLs share a code, but do not agree. Returns the number of the other rows. */
@@ -189,88 +224,14 @@ final class GroupSplitter {
     int count = 0;
     for (int i = 0; i < size; i++) {
       codes[count] = codes[i];
-      groupRows[count + 1] = groupRows[i + 1];
+      groupRows[count] = groupRows[i];
       count += codes[i] == CodeSource.NULL_CODE ? 0 : 1;
     }
     return count;
   }
 
-  /**
-   * Pairs each row with the previous one of its slot. Returns the counts of overflows and pairs.
-   */
-  private int linkRows(int size, long multiplier, int slotBits) {
-    int base = stamp;
-    int limit = maxPairedSize << Character.SIZE;
-    int pairCount = 0;
-    int overflowCount = 0;
-    for (int i = 1; i <= size; i++) {
-      int slot = (int) ((codes[i - 1] * multiplier) >>> -slotBits);
-      int previous = lastPositions[slot] - base;
-      previous &= ~(previous >> 31);
-      lastPositions[slot] = (char) (base + i);
-      int rank = links[previous] & -(1 << Character.SIZE);
-      links[i] = rank + (1 << Character.SIZE) + previous;
-      pairs[pairCount] = i << Character.SIZE | previous;
-      pairCount += -previous >>> 31;
-      if (rank == limit) {
-        overflows[overflowCount++] = i;
-      }
-    }
-    return overflowCount << Character.SIZE | pairCount;
-  }
-
-  /**
-   * Unlinks the rows of a slot, and pushes them from {@code start} on: those with {@code code} as a
-   * subgroup, and the others to be split again. Returns their end.
-   */
-  private int pushSlot(GroupStack stack, Group group, int start, int last, long code) {
-    int[] rows = stack.reserveCopy(group);
-    int end = start + (links[last] >>> Character.SIZE);
-    int otherEnd = start;
-    for (int i = last, position = end; i != 0; ) {
-      rows[codes[i - 1] == code ? --position : otherEnd++] = groupRows[i];
-      int previous = (char) links[i];
-      links[i] = 0;
-      i = previous;
-    }
-    if (otherEnd - start > 1) {
-      stack.push(group.createPiece(start, otherEnd, 0));
-    }
-    if (end - otherEnd > 1) {
-      stack.push(group.createPiece(otherEnd, end, Long.SIZE));
-    }
-    return end;
-  }
-
-  private int removeUnlinked(int pairCount) {
-    int count = 0;
-    for (int i = 0; i < pairCount; i++) {
-      int pair = pairs[i];
-      pairs[count] = pair;
-      count += -links[pair >>> Character.SIZE] >>> 31;
-    }
-    return count;
-  }
-
-  /**
-   * Lists the pairs, and replaces the earlier row of each by the one before it, if there is one.
-   */
-  private int listPairs(int pairCount, int offset) {
-    long[] target = filter.getRows();
-    int count = 0;
-    for (int i = 0; i < pairCount; i++) {
-      int pair = pairs[i];
-      int earlier = (char) pair;
-      target[offset + i] = (long) groupRows[earlier] << 32 | groupRows[pair >>> Character.SIZE];
-      int previous = (char) links[earlier];
-      pairs[count] = pair - earlier + previous;
-      count += -previous >>> 31;
-    }
-    return count;
-  }
-
   /** Radix-partitions a large group by the next digit of its codes. */
-  private void cutGroup(long[] records, GroupStack stack, Group group) {
+  private void cutGroup(RecordArray records, GroupStack stack, Group group) {
     byte[] digits = new byte[group.getSize()];
     int[] ends = new int[DIGIT_COUNT + 1];
     long varyingBits = countDigits(records, stack.rows, group, digits, ends);
@@ -291,14 +252,14 @@ final class GroupSplitter {
   /**
    * Counts digit {@code d} in {@code counts[d + 1]}, and returns the bits in which codes differ.
    */
-  private long countDigits(long[] records, int[] rows, Group group, byte[] digits, int[] counts) {
+  private long countDigits(
+      RecordArray records, int[] rows, Group group, byte[] digits, int[] counts) {
     int shift = group.shift();
     long union = 0;
     long intersection = -1;
     for (int offset = 0; offset < digits.length; offset += codes.length) {
       int count = Math.min(codes.length, digits.length - offset);
-      comparator.readCodes(
-          records, rows, group.start() + offset, count, group.getBranch().column(), codes);
+      records.readCodes(rows, group.start() + offset, count, group.getBranch().column(), codes);
       for (int i = 0; i < count; i++) {
         int digit = (int) (codes[i] >>> shift) & (DIGIT_COUNT - 1);
         digits[offset + i] = (byte) digit;

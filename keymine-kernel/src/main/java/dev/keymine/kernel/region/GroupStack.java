@@ -5,16 +5,25 @@ import dev.keymine.lattice.ColumnSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of one partition that are left to split. A row is the offset of its record. */
 final class GroupStack {
+  /** For the vectors of a kernel, and for the rows that a split discards. */
+  private static final int PADDING_ROW_COUNT = 2 * SearchKernel.BLOCK_WORD_COUNT;
+
   final int partition;
 
   /** The rows of the groups, whose ranges ascend with their positions in the stack. */
   int[] rows;
 
   private final List<Group> groups = new ArrayList<>();
+
+  /** The records of the groups that start at {@link #copyStart} or later. */
+  private @Nullable RecordArray copy;
+
+  private int copyStart = Integer.MAX_VALUE;
 
   /**
    * The rows from {@code start} to {@code end}, which are to be split by the branches of {@code
@@ -55,6 +64,11 @@ final class GroupStack {
       return new Group(node, branchIndex, branchIndex + 1, from, to, constants, equalBits, newEnd);
     }
 
+    private Group moveRows(int from, int movedNewEnd) {
+      return new Group(
+          node, branchIndex, endBranchIndex, from, from + getSize(), constants, shift, movedNewEnd);
+    }
+
     private long estimateWork() {
       return (long) getSize() * (endBranchIndex - branchIndex);
     }
@@ -74,26 +88,42 @@ final class GroupStack {
   }
 
   Group pop() {
-    return groups.removeLast();
+    Group group = groups.removeLast();
+    if (group.start < copyStart) {
+      copy = null;
+      copyStart = Integer.MAX_VALUE;
+    }
+    return group;
+  }
+
+  /** Returns the copy that has the rows of the last popped group, if it has left its partition. */
+  @Nullable RecordArray getCopy() {
+    return copy;
   }
 
   /**
-   * Copies the new rows of {@code group} to {@code target} from index 1 on, until it is full, and
-   * returns their number.
+   * Returns the last popped {@code group} with the rows behind it, which are in {@code records}.
    */
+  Group startCopy(RecordArray records, Group group, int newEnd) {
+    copy = records;
+    copyStart = group.end;
+    return group.moveRows(copyStart, newEnd);
+  }
+
+  /** Copies the new rows of {@code group} to {@code target} until it is full, and counts them. */
   int copyNewRows(Group group, int[] target) {
     int count = 0;
     for (int i = group.start; i < group.end; i++) {
-      if (rows[i] < group.newEnd && count < target.length - 1) {
-        target[++count] = rows[i];
+      if (rows[i] < group.newEnd && count < target.length) {
+        target[count++] = rows[i];
       }
     }
     return count;
   }
 
-  /** Returns {@link #rows}, with room for a second copy of {@code group} behind it. */
+  /** Returns {@link #rows}, with room for a second copy of {@code group} and padding behind it. */
   int[] reserveCopy(Group group) {
-    int end = group.end + group.getSize();
+    int end = group.end + group.getSize() + PADDING_ROW_COUNT;
     if (end > rows.length) {
       rows = Arrays.copyOf(rows, end + end / 4);
     }
@@ -134,13 +164,13 @@ final class GroupStack {
       int middle = (group.branchIndex + group.endBranchIndex) / 2;
       if (group.estimateWork() > remainingWork && middle > group.branchIndex) {
         movable.set(movedCount, group.selectBranches(group.branchIndex, middle));
-        other.pushCopy(group.selectBranches(middle, group.endBranchIndex), rows);
+        other.pushCopy(group.selectBranches(middle, group.endBranchIndex), this);
         break;
       }
       if (movedCount == movable.size() - 1) {
         break;
       }
-      other.pushCopy(group, rows);
+      other.pushCopy(group, this);
       remainingWork -= group.estimateWork();
       movedCount++;
     }
@@ -148,19 +178,14 @@ final class GroupStack {
     return other.isEmpty() ? null : other;
   }
 
-  private void pushCopy(Group group, int[] source) {
-    int start = isEmpty() ? 0 : groups.getLast().end;
-    Group copy =
-        new Group(
-            group.node,
-            group.branchIndex,
-            group.endBranchIndex,
-            start,
-            start + group.getSize(),
-            group.constants,
-            group.shift,
-            group.newEnd);
-    System.arraycopy(source, group.start, reserveCopy(copy), start, group.getSize());
-    push(copy);
+  private void pushCopy(Group group, GroupStack source) {
+    Group moved = group.moveRows(isEmpty() ? 0 : groups.getLast().end, group.newEnd);
+    if (copy == null && group.start >= source.copyStart) {
+      copy = source.copy;
+      copyStart = moved.start;
+      Objects.requireNonNull(copy).shared = true;
+    }
+    System.arraycopy(source.rows, group.start, reserveCopy(moved), moved.start, group.getSize());
+    push(moved);
   }
 }

@@ -84,7 +84,7 @@ public final class KernelSelector {
       Class.forName("jdk.internal.module.Modules")
           .getMethod("loadModule", String.class)
           .invoke(null, MODULE_NAME);
-      return Vector512Kernel.create();
+      return VectorKernel.create();
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(
           "Cannot load the module "
@@ -122,15 +122,20 @@ public final class KernelSelector {
     return minNanos;
   }
 
-  private static ObjIntConsumer<SearchKernel> createComparison(int wordCount, long[] rows) {
-    long[][] records = {new long[SET_COUNT], new long[RECORD_COUNT + wordCount - 1]};
+  /** Odd indexes compare packed records. */
+  private static ObjIntConsumer<SearchKernel> createComparison(int blockCount, long[] rows) {
+    int wordCount = blockCount * SearchKernel.BLOCK_WORD_COUNT;
+    long[] records = new long[RECORD_COUNT + wordCount];
     int[] codeBits = new int[wordCount];
     Arrays.fill(codeBits, Long.SIZE);
+    RecordLayout layout = RecordLayout.create(0, new int[wordCount], codeBits);
     long columns = RecordLayout.createMask(wordCount);
-    FieldMasks masks =
-        new FieldMasks(RecordLayout.create(0, new int[wordCount], codeBits), 0, columns, columns);
+    FieldMasks[] masks = {
+      FieldMasks.create(layout, 0, columns, columns, /* aligned= */ true),
+      FieldMasks.create(layout, 0, columns, columns, /* aligned= */ false)
+    };
     long[] sets = new long[SET_COUNT];
-    return (kernel, i) -> kernel.comparePairs(records[i % 2], rows, 0, SET_COUNT, masks, sets);
+    return (kernel, i) -> kernel.comparePairs(records, rows, 0, SET_COUNT, masks[i % 2], sets);
   }
 
   /** Returns a call of each kernel. Even indexes give equal work, and odd ones the other paths. */
@@ -149,12 +154,28 @@ public final class KernelSelector {
     group.size = RECORD_COUNT;
     long[] pairs = new long[RECORD_COUNT * RECORD_COUNT];
     PairScreen screen =
-        new PairScreen(0, new int[0], new int[0], new long[1], sets, new SetBuffer(2));
+        new PairScreen(0, new int[0], new int[0], new long[1], sets, true, new SetBuffer(2));
+    int[] groupRows = new int[2 * RECORD_COUNT];
     SearchKernel.Filter filter = new SearchKernel.Filter(2, 2, 1);
     return new ArrayList<>(
         List.of(
-            createComparison(FieldMasks.BLOCK_WORD_COUNT - 1, rows),
-            createComparison(2 * FieldMasks.BLOCK_WORD_COUNT - 1, rows),
+            createComparison(1, rows),
+            createComparison(2, rows),
+            createComparison(5, rows),
+            (kernel, i) ->
+                kernel.listPairs(
+                    groupRows, 0, 1 + i / 2, 0, i % 2 == 0 ? RECORD_COUNT : 2 + i / 2, pairs, 0),
+            (kernel, i) ->
+                kernel.uniteDifferences(
+                    sets,
+                    groupRows,
+                    0,
+                    i % 2 == 0 ? RECORD_COUNT : 2 + i / 2,
+                    i % 2 == 0 ? RECORD_COUNT : i,
+                    target[0]),
+            (kernel, i) ->
+                kernel.retainPairs(
+                    target[0], target[1], 0, i % 2 == 0 ? 2 * RECORD_COUNT : i / 2, filter, 2),
             (kernel, _) -> kernel.screenPairs(screen, group, 0, RECORD_COUNT / 4, pairs),
             (kernel, i) ->
                 kernel.copyMatching(

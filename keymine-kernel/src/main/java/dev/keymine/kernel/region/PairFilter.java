@@ -1,7 +1,8 @@
 package dev.keymine.kernel.region;
 
+import dev.keymine.lattice.ColumnSet;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's batch of pairs of rows. It compares them while their records are in the cache, and
@@ -11,6 +12,9 @@ import java.util.Arrays;
 final class PairFilter {
   static final int BATCH_SIZE = 512;
 
+  /** The most pairs of one call of {@link #addPairs}. */
+  static final int MAX_ADDED_COUNT = 512;
+
   private final RoundState round;
   private final PairChecker checker;
   private final int wordCount;
@@ -18,34 +22,41 @@ final class PairFilter {
   /** Agree sets, each followed by its rows. */
   private final SetBuffer pairs;
 
-  /** By pair, the offset of its node in the table. */
-  private final int[] offsets;
+  /** For each pair on its way, the link to its node and then its index. */
+  private final long[] cursors;
 
-  /** The pairs that no link leads on from, and by pair the last link. */
-  private final SetBuffer stoppedPairs;
+  /** The cursors of the pairs that no link leads on from. */
+  private final long[] stoppedCursors;
 
-  private final int[] stoppedLinks;
+  private int stoppedCount;
   private PlanTree tree;
   private int partition;
+  private RecordArray records;
+
+  /** The pairs from {@link #runStart} on are for this node, and have not been compared yet. */
+  private @Nullable PlanNode runNode;
+
+  private int runStart;
 
   long pairCount;
 
-  /** A caller adds at most {@code maxCount} pairs at once. */
-  PairFilter(RoundState round, PairChecker checker, int maxCount) {
+  PairFilter(RoundState round, PairChecker checker) {
     this.round = round;
     this.checker = checker;
     wordCount = round.comparator.setWordCount;
     tree = round.getTree();
+    records = new RecordArray(new long[0], round.comparator, null);
+    cursors = new long[BATCH_SIZE + MAX_ADDED_COUNT + SearchKernel.BLOCK_WORD_COUNT];
+    stoppedCursors = new long[cursors.length];
     pairs = new SetBuffer(wordCount + 1);
-    pairs.reserveSets(BATCH_SIZE + maxCount);
-    offsets = new int[BATCH_SIZE + maxCount];
-    stoppedPairs = new SetBuffer(wordCount + 1);
-    stoppedLinks = new int[offsets.length];
+    pairs.reserveSets(cursors.length);
   }
 
-  /** Sets the partition of the next pairs. The batch must be empty. */
-  void startPartition(int partitionIndex) {
+  /** Sets the records of the next pairs, which are those of a partition or a copy of them. */
+  void startRecords(int partitionIndex, RecordArray nextRecords) {
+    flushPairs();
     partition = partitionIndex;
+    records = nextRecords;
   }
 
   /**
@@ -53,14 +64,34 @@ final class PairFilter {
    * returned index. Those that are not in its region are dropped.
    */
   int addPairs(PlanNode node, int count) {
-    if (pairs.size >= BATCH_SIZE || !node.tree.equals(tree)) {
-      flushPairs();
-      tree = node.tree;
+    if (!node.equals(runNode) || pairs.size >= BATCH_SIZE) {
+      startRun(node);
     }
     int start = pairs.size;
     pairs.size += count;
-    Arrays.fill(offsets, start, pairs.size, node.offset);
     return start;
+  }
+
+  /**
+   * Adds the pairs of each of the first {@code partnerCount} of the {@code rows} from {@code start}
+   * to {@code end} with all later ones. The array has a block of padding.
+   */
+  void addGroup(PlanNode node, int[] rows, int start, int end, int partnerCount) {
+    SearchKernel kernel = round.kernels.getKernel();
+    int partnerEnd = start + partnerCount;
+    long count = partnerCount * (2L * (end - start) - partnerCount - 1) / 2;
+    if (count <= MAX_ADDED_COUNT) {
+      kernel.listPairs(rows, start, partnerEnd, start, end, getRows(), addPairs(node, (int) count));
+      return;
+    }
+    // In blocks of rows, so that each record is read from memory once.
+    for (int block = start; block < end; block += MAX_ADDED_COUNT) {
+      int blockEnd = Math.min(block + MAX_ADDED_COUNT, end);
+      for (int partner = start; partner < Math.min(partnerEnd, blockEnd - 1); partner++) {
+        int offset = addPairs(node, blockEnd - Math.max(block, partner + 1));
+        kernel.listPairs(rows, partner, partner + 1, block, blockEnd, getRows(), offset);
+      }
+    }
   }
 
   long[] getRows() {
@@ -68,92 +99,153 @@ final class PairFilter {
   }
 
   void flushPairs() {
-    pairCount += pairs.size;
-    round.comparator.comparePairs(round.partitions[partition], pairs);
+    finishRun();
     long[] table = tree.getTable();
-    while (pairs.size > 0) {
-      pairs.size = wordCount == 1 ? followLinks(table) : followWideLinks(table);
+    for (int count = pairs.size; count > 0; ) {
+      count =
+          removeStopped(
+              wordCount == 1
+                  ? followLinks(table, pairs.words[0], cursors, count)
+                  : followWideLinks(table, count));
       VarHandle.acquireFence();
     }
-    if (stoppedPairs.size > 0) {
-      round.countPendingPairs(stoppedPairs.size);
+    if (stoppedCount > 0) {
+      addPendingPairs();
     }
-    long[] rows = stoppedPairs.words[wordCount];
-    for (int i = 0; i < stoppedPairs.size; i++) {
-      rows[i] = round.locatePair(partition, rows[i]);
-      checker.addPair(tree.getNode(~stoppedLinks[i]), stoppedPairs, i);
-    }
+    pairs.size = 0;
+    runStart = 0;
+  }
 
-    if (stoppedPairs.size > 0) {
-      stoppedPairs.size = 0;
-      checker.limitPendingPairs();
+  private void startRun(PlanNode node) {
+    finishRun();
+    if (pairs.size >= BATCH_SIZE / 4 || !node.tree.equals(tree)) {
+      flushPairs();
+      tree = node.tree;
     }
+    runNode = node;
+  }
+
+  /** Compares the pairs of the run, and drops most of those that have no child to go to. */
+  private void finishRun() {
+    PlanNode node = runNode;
+    if (node == null) {
+      return;
+    }
+    pairCount += pairs.size - runStart;
+    records.comparePairs(pairs, runStart);
+    PairRegion region = node.plan.region();
+    if (wordCount == 1) {
+      long path = region.path().words()[0];
+      SearchKernel.Filter filter =
+          new SearchKernel.Filter(path, path | region.excluded().words()[0], node.rhs.words()[0]);
+      pairs.size =
+          round
+              .kernels
+              .getKernel()
+              .retainPairs(
+                  pairs.words[0],
+                  getRows(),
+                  runStart,
+                  pairs.size,
+                  filter,
+                  node.requiredColumns.words()[0]);
+    }
+    long link = (long) node.offset << 32;
+    for (int i = runStart; i < pairs.size; i++) {
+      cursors[i] = link | i;
+    }
+    runStart = pairs.size;
+    runNode = null;
   }
 
   /** Moves each pair one node down, and returns how many remain. */
-  private int followLinks(long[] table) {
-    long[] sets = pairs.words[0];
-    long[] rows = pairs.words[1];
-    int[] nodeOffsets = offsets;
+  private static int followLinks(long[] table, long[] sets, long[] cursors, int size) {
     int count = 0;
-    for (int i = 0, size = pairs.size; i < size; i++) {
-      long set = sets[i];
-      int offset = nodeOffsets[i];
+    for (int i = 0; i < size; i++) {
+      long cursor = cursors[i];
+      long set = sets[(int) cursor];
+      int offset = (int) (cursor >>> 32);
       long columns = table[offset];
-      int rank = Long.bitCount(columns >>> ~Long.numberOfLeadingZeros((set | 1) & columns));
-      int entry = offset + PlanTree.HEADER_SET_COUNT - 2 + 2 * rank;
-      long mismatched = (set & table[offset + 1]) ^ table[offset + 2];
-      long differing = table[entry] & ~set;
-      int kept = (int) (((mismatched - 1) & ~mismatched & (differing | -differing)) >> 63);
-      int link = (int) table[entry + 1];
-      if ((link & kept) < 0) {
-        stopPair(i, link);
-      } else {
-        sets[count] = set;
-        rows[count] = rows[i];
-        nodeOffsets[count] = link;
-        count -= kept;
-      }
+      long keyed = set | SetBuffer.KEY_SET;
+      int rank = Long.bitCount(columns >>> ~Long.numberOfLeadingZeros(keyed & columns));
+      int entry = offset + 3 * rank;
+      cursors[count] = table[entry] << 32 | (cursor & 0xFFFFFFFFL);
+      count +=
+          -(Long.bitCount(table[entry - 2] & ~set) * Long.bitCount(table[entry - 1] & keyed))
+              >>> 31;
     }
     return count;
   }
 
-  private int followWideLinks(long[] table) {
+  private int followWideLinks(long[] table, int size) {
+    long[][] sets = pairs.words;
     int count = 0;
-    for (int i = 0; i < pairs.size; i++) {
-      int offset = offsets[i];
+    for (int i = 0; i < size; i++) {
+      int index = (int) cursors[i];
+      int offset = (int) (cursors[i] >>> 32);
       int rank = 0;
       long agreeing = 0;
       for (int w = wordCount - 1; agreeing == 0; w--) {
-        agreeing = (pairs.words[w][i] | (w == 0 ? SetBuffer.KEY_SET : 0)) & table[offset + w];
+        agreeing = (sets[w][index] | (w == 0 ? SetBuffer.KEY_SET : 0)) & table[offset + w];
         rank += Long.bitCount(table[offset + w] >>> ~Long.numberOfLeadingZeros(agreeing | 1));
       }
       int entry = PlanTree.findEntry(offset, rank - 1, wordCount);
-      long mismatched = 0;
       long differing = 0;
+      long union = SetBuffer.KEY_SET;
       for (int w = 0; w < wordCount; w++) {
-        long set = pairs.words[w][i];
-        mismatched |= (set & table[offset + wordCount + w]) ^ table[offset + 2 * wordCount + w];
-        differing |= table[entry + w] & ~set;
+        differing |= table[entry + w] & ~sets[w][index];
+        union |= sets[w][index];
       }
-      int link = (int) table[entry + wordCount];
-      if (mismatched != 0 || differing == 0) {
-        continue;
-      }
-      if (link < 0) {
-        stopPair(i, link);
-      } else {
-        for (long[] words : pairs.words) {
-          words[count] = words[i];
-        }
-        offsets[count++] = link;
-      }
+      cursors[count] = table[entry + wordCount + 1] << 32 | index;
+      count += -(Long.bitCount(differing) * Long.bitCount(table[entry + wordCount] & union)) >>> 31;
     }
     return count;
   }
 
-  private void stopPair(int index, int link) {
-    stoppedLinks[stoppedPairs.size] = link;
-    stoppedPairs.addSet(pairs, index);
+  /** Moves the cursors with a negative link to {@link #stoppedCursors}, and counts the others. */
+  private int removeStopped(int size) {
+    long[] moving = cursors;
+    long[] stopped = stoppedCursors;
+    int count = 0;
+    int end = stoppedCount;
+    for (int i = 0; i < size; i++) {
+      long cursor = moving[i];
+      moving[count] = cursor;
+      stopped[end] = cursor;
+      count += (int) (~cursor >>> 63);
+      end += (int) (cursor >>> 63);
+    }
+    stoppedCount = end;
+    return count;
+  }
+
+  private void addPendingPairs() {
+    int count = 0;
+    for (int i = 0; i < stoppedCount; i++) {
+      long cursor = stoppedCursors[i];
+      stoppedCursors[count] = cursor;
+      count += isInRegion((int) cursor, tree.getNode(~(int) (cursor >> 32))) ? 1 : 0;
+    }
+    stoppedCount = 0;
+    round.countPendingPairs(count);
+    long[] rows = getRows();
+    for (int i = 0; i < count; i++) {
+      int index = (int) stoppedCursors[i];
+      rows[index] = round.locatePair(partition, records.findPartitionRows(rows[index]));
+      checker.addPair(tree.getNode(~(int) (stoppedCursors[i] >> 32)), pairs, index);
+    }
+    checker.limitPendingPairs();
+  }
+
+  /** A link does not test this, since a pair that agrees on a branch rarely fails it. */
+  private boolean isInRegion(int index, PlanNode node) {
+    ColumnSet path = node.plan.region().path();
+    ColumnSet excluded = node.plan.region().excluded();
+    long mismatched = 0;
+    for (int w = 0; w < wordCount; w++) {
+      long set = pairs.words[w][index];
+      mismatched |= (path.words()[w] & ~set) | (excluded.words()[w] & set);
+    }
+    return mismatched == 0;
   }
 }

@@ -25,6 +25,9 @@ final class PairScreen {
   /** The first branch of the node that this screen decides. */
   final int branchIndex;
 
+  /** Whether it reads aligned records. */
+  final boolean aligned;
+
   /** The share of the recent pairs that has passed. Threads may lose each other's updates. */
   float passRate;
 
@@ -56,7 +59,9 @@ final class PairScreen {
       int[] codeBits,
       long[] openRhs,
       long[] records,
+      boolean aligned,
       SetBuffer samples) {
+    this.aligned = aligned;
     this.branchIndex = branchIndex;
     int[] widths = chooseWidths(codeBits);
     BitSet taken = new BitSet();

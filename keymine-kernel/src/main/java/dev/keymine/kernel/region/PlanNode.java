@@ -2,6 +2,7 @@ package dev.keymine.kernel.region;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.kernel.region.BranchPlanner.Branch;
+import dev.keymine.lattice.ColumnSet;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -36,6 +37,12 @@ final class PlanNode {
   /** The more branches a pair agrees on, the more often its rows are split again. */
   final double depthFactor;
 
+  /** A pair that matters agrees on one of these. The key bit stands for any pair. */
+  final ColumnSet requiredColumns;
+
+  /** A pair that matters differs on one of these. */
+  final ColumnSet rhs;
+
   volatile @Nullable PairScreen screen;
 
   /** What the groups without a screen have cost. Threads may lose each other's updates. */
@@ -61,10 +68,17 @@ final class PlanNode {
     this.offset = offset;
     children = new AtomicReferenceArray<>(plan.branches().size());
     double factor = 1;
+    long[] columns = new long[plan.open().words().length];
+    columns[0] = plan.open().isEmpty() ? 0 : SetBuffer.KEY_SET;
+    ColumnSet openRhs = plan.open();
     for (Branch branch : plan.branches()) {
+      columns[branch.column() >>> 6] |= 1L << branch.column();
+      openRhs = openRhs.union(branch.rhs());
       factor *= 1 + plan.order().agreementRates()[branch.column()] / 2;
     }
     depthFactor = factor;
+    requiredColumns = new ColumnSet(columns);
+    rhs = openRhs;
   }
 
   @Nullable PlanNode findChild(int index) {

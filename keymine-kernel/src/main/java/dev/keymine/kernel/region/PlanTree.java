@@ -11,15 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The plans that a round keeps, so that each serves all groups and threads. Thread-safe.
  *
- * <p>A flat table repeats them as a decision tree for pairs. A node has three sets there: its
- * branch columns with the key bit, its path with the excluded columns, and its path. An entry
- * follows for each branch, and a last one for the pairs that agree on none. An entry is the set of
- * right-hand sides of which a pair must differ on one, and a link: the offset of the child or, for
- * a pair that has to wait at this node, the complement of the node's index.
+ * <p>A flat table repeats them as a decision tree for pairs. A node starts with the set of its
+ * branch columns and the key bit. An entry follows for each branch, and a last one for the pairs
+ * that agree on none. An entry has the right-hand sides of which a pair must differ on one, the
+ * union of the words of the child's {@link PlanNode#requiredColumns}, and a link: the offset of the
+ * child or, for a pair that has to wait at this node, the complement of the node's index.
  */
 final class PlanTree {
-  static final int HEADER_SET_COUNT = 3;
-
   private static final int SCREEN_COST_PER_BYTE = 32;
   private static final int BYTES_PER_NODE_WORD = 1024;
   private static final int BYTES_PER_BRANCH_WORD = 128;
@@ -75,8 +73,7 @@ final class PlanTree {
       long nodeCost) {
     PlanNode node =
         new PlanNode(this, plan, branchIndex, remainingRouteLength, nodeCost, tableSize);
-    int end =
-        tableSize + HEADER_SET_COUNT * wordCount + (plan.branches().size() + 1) * (wordCount + 1);
+    int end = findEntry(tableSize, plan.branches().size() + 1, wordCount);
     if (end > table.length) {
       table = Arrays.copyOf(table, 2 * end);
     }
@@ -100,7 +97,9 @@ final class PlanTree {
     // Under a limit, a pair belongs to every branch that it agrees on, so it takes no link.
     if (equals(parent.tree) && !parent.plan.region().isLimited()) {
       VarHandle.releaseFence();
-      table[findEntry(parent.offset, node.branchIndex, wordCount) + wordCount] = node.offset;
+      int entry = findEntry(parent.offset, node.branchIndex, wordCount);
+      table[entry + wordCount] = foldWords(node.requiredColumns.words());
+      table[entry + wordCount + 1] = node.offset;
     }
   }
 
@@ -120,8 +119,17 @@ final class PlanTree {
     }
   }
 
+  /** Returns the union of {@code words}, which other threads can read in one step. */
+  private static long foldWords(long[] words) {
+    long union = 0;
+    for (long word : words) {
+      union |= word;
+    }
+    return union;
+  }
+
   static int findEntry(int offset, int branchIndex, int wordCount) {
-    return offset + HEADER_SET_COUNT * wordCount + branchIndex * (wordCount + 1);
+    return offset + wordCount + branchIndex * (wordCount + 2);
   }
 
   @GuardedBy("this")
@@ -132,17 +140,20 @@ final class PlanTree {
       columns[branch.column() >>> 6] |= 1L << branch.column();
     }
     writeSet(new ColumnSet(columns));
-    writeSet(plan.region().path().union(plan.region().excluded()));
-    writeSet(plan.region().path());
     ColumnSet rhs = plan.open();
     for (int i = 0; plan.region().isLimited() && i < plan.branches().size(); i++) {
       rhs = rhs.union(plan.branches().get(i).rhs());
     }
     for (Branch branch : plan.branches()) {
-      writeSet(rhs.union(branch.rhs()));
-      table[tableSize++] = link;
+      writeEntry(rhs.union(branch.rhs()), link);
     }
-    writeSet(plan.open());
+    writeEntry(plan.open(), link);
+  }
+
+  @GuardedBy("this")
+  private void writeEntry(ColumnSet rhs, int link) {
+    writeSet(rhs);
+    table[tableSize++] = SetBuffer.KEY_SET;
     table[tableSize++] = link;
   }
 

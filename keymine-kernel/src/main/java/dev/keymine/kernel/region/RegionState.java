@@ -25,6 +25,7 @@ public final class RegionState {
   final KernelSelector kernels;
   final RoundTask task;
   final RowComparator comparator;
+  final RowComparator alignedComparator;
   final SetIndex sets;
 
   // Only the running round uses these.
@@ -41,7 +42,8 @@ public final class RegionState {
   private RegionState(KernelSelector kernels, RoundTask task) {
     this.kernels = kernels;
     this.task = task;
-    comparator = new RowComparator(kernels, task);
+    comparator = new RowComparator(kernels, task, /* aligned= */ false);
+    alignedComparator = new RowComparator(kernels, task, /* aligned= */ true);
     sets = new SetIndex(kernels, task.agreeSets(), task.region().allowed());
     tree = new PlanTree(comparator.setWordCount, task.agreeSets()[0].length);
     witnesses = new SetList(comparator.setWordCount);

@@ -6,6 +6,7 @@ package dev.keymine.kernel.region;
  * @param treeBytes the size at which a {@link PlanTree} is replaced by an empty one
  * @param maxWitnessCount the task's witness budget, or fewer if the threads' copies need that
  * @param maxSharedGroupSize the rows, of all groups together, of which every thread can hold a copy
+ * @param maxCopiedRowCount the rows of which every thread can hold aligned records
  * @param totalBytes what the round must reserve, beyond that of its records
  */
 record RoundBudget(
@@ -15,6 +16,7 @@ record RoundBudget(
     long maxPendingPairCount,
     long maxWitnessCount,
     long maxSharedGroupSize,
+    int maxCopiedRowCount,
     long totalBytes) {
   /**
    * The threads of a round get this fraction of the pool, and its lists of rows as much again.
@@ -32,6 +34,11 @@ record RoundBudget(
 
   /** The same with larger screens, for records that flag new rows. */
   private static final int BYTES_PER_FLAGGED_CHUNK_ROW = 320;
+
+  /** A thread keeps the arrays of its own copy while it searches a part of another thread's. */
+  private static final int RECORD_COPIES_PER_THREAD = 2;
+
+  private static final int MAX_COPIED_WORD_COUNT = 1 << 28;
 
   private static final int FIXED_THREAD_BYTES = 128 << 10;
 
@@ -75,8 +82,12 @@ record RoundBudget(
     long coverBytes = setBytes * setCount;
     long shareBytes = poolBytes / THREAD_DIVISOR;
     RoundLimits limits = task.limits();
+    int alignedWordCount = task.layout().alignFields().getWordCount();
+    long copiedRowBytes =
+        RECORD_COPIES_PER_THREAD * ((long) Long.BYTES * alignedWordCount + Integer.BYTES);
     long chunkRowBytes =
-        task.lostSets() == null ? BYTES_PER_CHUNK_ROW : BYTES_PER_FLAGGED_CHUNK_ROW;
+        copiedRowBytes
+            + (task.lostSets() == null ? BYTES_PER_CHUNK_ROW : BYTES_PER_FLAGGED_CHUNK_ROW);
     int chunkRowCount =
         (int)
             Math.min(
@@ -86,6 +97,14 @@ record RoundBudget(
     long threadBytes =
         FIXED_THREAD_BYTES + chunkRowBytes * chunkRowCount + SET_COPIES_PER_THREAD * coverBytes;
     int threadCount = Math.clamp(shareBytes / threadBytes, 1, availableThreadCount);
+    int maxCopiedRowCount =
+        Math.clamp(
+            Math.min(
+                chunkRowCount + (shareBytes / threadCount - threadBytes) / copiedRowBytes,
+                Math.min(maxPartitionRowCount, MAX_COPIED_WORD_COUNT / alignedWordCount)),
+            chunkRowCount,
+            Integer.MAX_VALUE);
+    threadBytes += copiedRowBytes * (maxCopiedRowCount - chunkRowCount);
     long rowBytes =
         Math.min(
             shareBytes,
@@ -101,6 +120,7 @@ record RoundBudget(
         treeBytes / 2 / (setBytes + Long.BYTES),
         Math.clamp(poolBytes / WITNESS_DIVISOR / witnessBytes, 1, task.witnessBudget()),
         Math.max(chunkRowCount, shareBytes / threadCount / BYTES_PER_SHARED_ROW),
+        maxCopiedRowCount,
         threadCount * threadBytes + rowBytes + 2 * treeBytes + SHARED_SET_COPIES * coverBytes);
   }
 }

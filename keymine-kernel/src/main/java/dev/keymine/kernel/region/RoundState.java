@@ -34,6 +34,7 @@ final class RoundState {
   final long[][] partitions;
   final RoundBudget budget;
   final RowComparator comparator;
+  final RowComparator alignedComparator;
   final SetIndex sets;
   final Witnesses.Builder witnessRows;
 
@@ -69,6 +70,7 @@ final class RoundState {
     this.budget = budget;
     this.cancelled = cancelled;
     comparator = region.comparator;
+    alignedComparator = region.alignedComparator;
     sets = region.sets;
     tree = region.tree;
     treeWorkCount = region.treeWorkCount;

@@ -1,12 +1,15 @@
 package dev.keymine.kernel.region;
 
 import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.lattice.ColumnSet;
 
 /**
  * Reads and compares the records of a wide stream. A pair of rows is one word with the offsets of
  * both records. Immutable.
  */
 final class RowComparator {
+  final RecordLayout layout;
+  final boolean aligned;
   final int recordWordCount;
   final int setWordCount;
   final boolean nullsDistinct;
@@ -19,9 +22,11 @@ final class RowComparator {
   /** By word of a column set. */
   private final FieldMasks[] masks;
 
-  RowComparator(KernelSelector kernels, RoundTask task) {
+  /** Creates a comparator of the task's records or, if {@code aligned}, of their copies. */
+  RowComparator(KernelSelector kernels, RoundTask task, boolean aligned) {
     this.kernels = kernels;
-    RecordLayout layout = task.layout();
+    this.aligned = aligned;
+    layout = aligned ? task.layout().alignFields() : task.layout();
     long[] sent = task.sentColumns().words();
     recordWordCount = layout.getWordCount();
     setWordCount = sent.length;
@@ -31,11 +36,12 @@ final class RowComparator {
     int[] bits = task.sentColumns().toArray();
     for (int field = 0; field < bits.length; field++) {
       offsets[bits[field]] = layout.offsets()[field];
-      codeBits[bits[field]] = layout.getCodeBits(field);
+      codeBits[bits[field]] = task.layout().getCodeBits(field);
     }
     masks = new FieldMasks[setWordCount];
     for (int w = 0, field = 0; w < setWordCount; field += Long.bitCount(sent[w++])) {
-      masks[w] = new FieldMasks(layout, field, sent[w], sent[w] | task.region().path().words()[w]);
+      long compared = sent[w] | task.region().path().words()[w];
+      masks[w] = FieldMasks.create(layout, field, sent[w], compared, aligned);
     }
   }
 
@@ -68,31 +74,48 @@ final class RowComparator {
     for (int w = 0; w < setWordCount; w++) {
       FieldMasks fields = masks[w];
       long differing = nullsDistinct ? findNulls(records, first, fields) : 0;
-      for (int word = fields.startWord; word < fields.endWord; word++) {
-        differing |=
-            fields.findNonZero(
-                records[first + word] ^ records[second + word], word - fields.startWord);
+      for (int i = 0, word = fields.startWord; i < fields.columns.length; i++, word++) {
+        differing |= fields.findNonZero(records[first + word] ^ records[second + word], i);
       }
       agreeSet[w] = fields.comparedColumns & ~differing;
     }
   }
 
-  /** Writes the agree sets of {@code pairs}, whose last array is the rows. */
-  void comparePairs(long[] records, SetBuffer pairs) {
+  /** Writes the agree sets of {@code pairs} from {@code start} on. Their last array is the rows. */
+  void comparePairs(long[] records, SetBuffer pairs, int start) {
     long[] rows = pairs.words[setWordCount];
     for (int w = 0; w < setWordCount; w++) {
       long[] sets = pairs.words[w];
-      kernels.getKernel().comparePairs(records, rows, 0, pairs.size, masks[w], sets);
-      for (int i = 0; nullsDistinct && i < pairs.size; i++) {
+      kernels.getKernel().comparePairs(records, rows, start, pairs.size, masks[w], sets);
+      for (int i = start; nullsDistinct && i < pairs.size; i++) {
         sets[i] &= ~findNulls(records, (int) rows[i], masks[w]);
       }
     }
   }
 
+  /**
+   * Returns the columns on which the rows from {@code start} to {@code end} all agree.
+   *
+   * @param differences scratch space for a record
+   */
+  ColumnSet findConstants(long[] records, int[] rows, int start, int end, long[] differences) {
+    kernels.getKernel().uniteDifferences(records, rows, start, end, recordWordCount, differences);
+    long[] constants = new long[setWordCount];
+    for (int w = 0; w < setWordCount; w++) {
+      FieldMasks fields = masks[w];
+      long differing = nullsDistinct ? findNulls(records, rows[start], fields) : 0;
+      for (int i = 0; i < fields.columns.length; i++) {
+        differing |= fields.findNonZero(differences[fields.startWord + i], i);
+      }
+      constants[w] = fields.comparedColumns & ~differing;
+    }
+    return new ColumnSet(constants);
+  }
+
   private static long findNulls(long[] records, int row, FieldMasks fields) {
     long columns = 0;
     long nonNull = 0;
-    for (int i = 0; i < fields.endWord - fields.startWord; i++) {
+    for (int i = 0; i < fields.columns.length; i++) {
       columns |= fields.columns[i];
       nonNull |= fields.findNonZero(records[row + fields.startWord + i], i);
     }

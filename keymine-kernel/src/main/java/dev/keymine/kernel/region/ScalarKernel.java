@@ -11,17 +11,61 @@ public class ScalarKernel implements SearchKernel {
   }
 
   @Override
+  public boolean prefersAlignedRecords() {
+    return false;
+  }
+
+  @Override
+  public void listPairs(
+      int[] rows, int partnerStart, int partnerEnd, int start, int end, long[] pairs, int offset) {
+    int count = offset;
+    for (int partner = partnerStart; partner < partnerEnd; partner++) {
+      long first = (long) rows[partner] << 32;
+      for (int i = Math.max(start, partner + 1); i < end; i++) {
+        pairs[count++] = first | rows[i];
+      }
+    }
+  }
+
+  @Override
   public void comparePairs(
       long[] records, long[] rows, int start, int end, FieldMasks masks, long[] sets) {
     Arrays.fill(sets, start, end, masks.comparedColumns);
-    for (int word = masks.startWord; word < masks.endWord; word++) {
-      long lowBits = masks.lowBits[word - masks.startWord];
-      long highBits = masks.highBits[word - masks.startWord];
-      long columns = masks.columns[word - masks.startWord];
+    for (int index = 0; index < masks.columns.length; index++) {
+      int word = masks.startWord + index;
+      long lowBits = masks.lowBits[index];
+      long highBits = masks.highBits[index];
+      long columns = masks.columns[index];
       for (int i = start; i < end; i++) {
         long difference = records[(int) (rows[i] >>> 32) + word] ^ records[(int) rows[i] + word];
         sets[i] &= ~RecordLayout.findNonZero(difference, lowBits, highBits, columns);
       }
+    }
+  }
+
+  @Override
+  public int retainPairs(
+      long[] sets, long[] rows, int start, int end, Filter filter, long required) {
+    int count = start;
+    for (int i = start; i < end; i++) {
+      long set = sets[i];
+      sets[count] = set;
+      rows[count] = rows[i];
+      count += filter.countMatch(set) & -Long.bitCount((set | SetBuffer.KEY_SET) & required) >>> 31;
+    }
+    return count;
+  }
+
+  @Override
+  public void uniteDifferences(
+      long[] records, int[] rows, int start, int end, int wordCount, long[] differences) {
+    for (int w = 0; w < wordCount; w++) {
+      long first = records[rows[start] + w];
+      long union = 0;
+      for (int i = start + 1; i < end; i++) {
+        union |= first ^ records[rows[i] + w];
+      }
+      differences[w] = union;
     }
   }
 

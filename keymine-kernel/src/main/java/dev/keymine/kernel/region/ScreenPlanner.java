@@ -21,16 +21,13 @@ final class ScreenPlanner {
   private static final int PLANS_PER_SCREEN = 128;
 
   private final SetIndex index;
-  private final RowComparator comparator;
   private final BranchPlanner planner;
   private final SetBuffer sets;
 
-  ScreenPlanner(
-      KernelSelector kernels, SetIndex index, RowComparator comparator, List<ColumnSet> closures) {
+  ScreenPlanner(KernelSelector kernels, SetIndex index, List<ColumnSet> closures) {
     this.index = index;
-    this.comparator = comparator;
     planner = new BranchPlanner(kernels, closures, () -> false, _ -> {});
-    sets = new SetBuffer(comparator.setWordCount);
+    sets = new SetBuffer(closures.getFirst().words().length);
   }
 
   /** Returns what a screen for {@code node} costs, in compared pairs. */
@@ -39,7 +36,8 @@ final class ScreenPlanner {
   }
 
   /** Returns a screen for {@code plan}, given compared {@code samples} of its pairs. */
-  PairScreen planScreen(Plan plan, long[] records, SetBuffer samples) {
+  PairScreen planScreen(Plan plan, RecordArray records, SetBuffer samples) {
+    RowComparator comparator = records.comparator;
     var _ = index.selectSets(plan.region(), sets);
     int branchCount = plan.branches().size();
     int maxCount = PairScreen.MAX_COLUMN_COUNT;
@@ -48,7 +46,7 @@ final class ScreenPlanner {
     while (true) {
       PairRegion rest = plan.removeBranches(branchIndex).removeRhs(plan.open());
       int[] usable = planner.listUsableColumns(rest, plan.order().columns());
-      int[] columns = chooseColumns(usable, columnCount);
+      int[] columns = chooseColumns(comparator, usable, columnCount);
       long[] openRhs = planner.tabulateOpenRhs(sets, rest.rhs(), usable, columns);
       PairScreen screen =
           new PairScreen(
@@ -56,7 +54,8 @@ final class ScreenPlanner {
               Arrays.stream(columns).map(comparator::getOffset).toArray(),
               Arrays.stream(columns).map(comparator::getCodeBits).toArray(),
               openRhs,
-              records,
+              records.words,
+              comparator.aligned,
               samples);
 
       boolean grows = columnCount < Math.min(maxCount, usable.length);
@@ -73,7 +72,7 @@ final class ScreenPlanner {
   }
 
   /** Returns the last {@code count} of {@code order} that have codes, ascending. */
-  private int[] chooseColumns(int[] order, int count) {
+  private static int[] chooseColumns(RowComparator comparator, int[] order, int count) {
     int[] coded =
         Arrays.stream(order).filter(column -> comparator.getCodeBits(column) > 0).toArray();
     int[] columns = Arrays.copyOfRange(coded, Math.max(0, coded.length - count), coded.length);

@@ -1,8 +1,8 @@
 package dev.keymine.kernel.region;
 
 /**
- * The inner loops of the search, on sets of one word. Implementations are stateless and give equal
- * results, so a round may change between them at any call.
+ * The inner loops of the search. Implementations are stateless and give equal results, so a round
+ * may change between them at any call.
  */
 public interface SearchKernel {
   /**
@@ -19,11 +19,41 @@ public interface SearchKernel {
     }
   }
 
+  /** The words of a <em>block</em> of a record, whose bytes have one bit each in a word. */
+  int BLOCK_WORD_COUNT = Long.SIZE / Long.BYTES;
+
   /** Returns whether this processor has the instructions that the loops are written for. */
   boolean isSupported();
 
-  /** Writes the columns on which the codes of each pair of {@code rows} are equal. */
+  /** Returns whether groups are searched faster in the copies of a {@link RecordAligner}. */
+  boolean prefersAlignedRecords();
+
+  /**
+   * Writes the pairs of each of the {@code rows} from {@code partnerStart} to {@code partnerEnd}
+   * with the later ones from {@code start} to {@code end}. Both arrays have a block of padding.
+   */
+  void listPairs(
+      int[] rows, int partnerStart, int partnerEnd, int start, int end, long[] pairs, int offset);
+
+  /**
+   * Writes the columns on which the codes of each pair of {@code rows} are equal. Aligned records
+   * end in a block of padding.
+   */
   void comparePairs(long[] records, long[] rows, int start, int end, FieldMasks masks, long[] sets);
+
+  /**
+   * Keeps the pairs whose {@code sets} pass {@code filter} and have one of the {@code required}
+   * columns, or all of those if that has the key bit. Returns their end. Both arrays have a block
+   * of padding.
+   */
+  int retainPairs(long[] sets, long[] rows, int start, int end, Filter filter, long required);
+
+  /**
+   * Writes, for each word of a record, the bits in which the {@code rows} from {@code start} to
+   * {@code end} differ.
+   */
+  void uniteDifferences(
+      long[] records, int[] rows, int start, int end, int wordCount, long[] differences);
 
   /**
    * Writes the pairs of a row from {@code start} to {@code end} and a later one that pass {@code

@@ -3,7 +3,7 @@ package dev.keymine.kernel.region;
 /** The rows of one group as a {@link PairScreen} sees them. */
 final class Signatures {
   /** Rows are screened this many at a time. */
-  static final int BLOCK_SIZE = FieldMasks.BLOCK_WORD_COUNT;
+  static final int BLOCK_SIZE = SearchKernel.BLOCK_WORD_COUNT;
 
   final long[] words;
 

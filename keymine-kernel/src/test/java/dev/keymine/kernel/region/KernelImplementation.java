@@ -1,14 +1,31 @@
 package dev.keymine.kernel.region;
 
-/** The kernels that the contract tests run. The JDK emulates vectors that the processor lacks. */
+import java.lang.reflect.Proxy;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The kernels that the contract tests run. */
 enum KernelImplementation {
   SCALAR,
-  VECTOR_512;
+  VECTOR,
+
+  /** Chooses one of the others for each call, so that packed and aligned groups meet in a round. */
+  ALTERNATING;
 
   SearchKernel createKernel() {
     return switch (this) {
       case SCALAR -> new ScalarKernel();
-      case VECTOR_512 -> KernelSelector.loadVectorKernel();
+      case VECTOR -> KernelSelector.loadVectorKernel();
+      case ALTERNATING -> alternateKernels(SCALAR.createKernel(), VECTOR.createKernel());
     };
+  }
+
+  private static SearchKernel alternateKernels(SearchKernel first, SearchKernel second) {
+    return (SearchKernel)
+        Proxy.newProxyInstance(
+            SearchKernel.class.getClassLoader(),
+            new Class<?>[] {SearchKernel.class},
+            (_, method, arguments) ->
+                method.invoke(
+                    ThreadLocalRandom.current().nextBoolean() ? first : second, arguments));
   }
 }

@@ -3,7 +3,6 @@ package dev.keymine.kernel.region;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.lattice.ColumnSet;
-import dev.keymine.lattice.ItemBlock;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -61,8 +60,8 @@ class PairScreenTest {
 
   private static Set<Long> screenRows(RandomStream stream, RoundTask task, SearchKernel kernel) {
     KernelSelector kernels = new KernelSelector(kernel);
-    RowComparator comparator = new RowComparator(kernels, task);
-    long[] records = stream.packRecords(stream.rows);
+    RowComparator comparator = new RowComparator(kernels, task, /* aligned= */ false);
+    RecordArray records = new RecordArray(stream.packRecords(stream.rows), comparator, null);
     int size = stream.rows.size();
     GroupStack stack =
         new GroupStack(
@@ -78,18 +77,15 @@ class PairScreenTest {
     GroupScan scan = new GroupScan(comparator, size);
     var _ =
         scan.scanGroup(
-            records,
-            stack,
-            new GroupStack.Group(node, 0, 0, 0, size, stream.empty, 0, 0),
-            stream.empty.with(ItemBlock.KEY_BIT));
+            records, stack, new GroupStack.Group(node, 0, 0, 0, size, stream.empty, 0, 0));
+    scan.compareRemainingRows();
     PairScreen screen =
         new ScreenPlanner(
                 kernels,
                 new SetIndex(kernels, task.agreeSets(), task.region().allowed()),
-                comparator,
                 task.closures())
             .planScreen(plan, records, scan.samplePairs(PairFilter.BATCH_SIZE));
-    screen.computeSignatures(records, stack.rows, 0, scan.signatures);
+    screen.computeSignatures(records.words, stack.rows, 0, scan.signatures);
     int end = Math.ceilDiv(size, Signatures.BLOCK_SIZE) * Signatures.BLOCK_SIZE;
     long[] pairs = new long[end * size];
     int count = kernel.screenPairs(screen, scan.signatures, 0, end, pairs);

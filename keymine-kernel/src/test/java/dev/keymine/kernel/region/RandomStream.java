@@ -94,6 +94,10 @@ final class RandomStream {
   }
 
   long[] packRecords(List<long[]> selectedRows) {
+    return packRecords(selectedRows, layout);
+  }
+
+  long[] packRecords(List<long[]> selectedRows, RecordLayout layout) {
     long[] records = new long[selectedRows.size() * layout.getWordCount() + 1];
     for (int row = 0; row < selectedRows.size(); row++) {
       int flagOffset = layout.offsets()[columnCount];

@@ -2,13 +2,14 @@ package dev.keymine.kernel.region;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.kernel.record.RecordLayout;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-/** Compares the vector kernel with the scalar one. On shorter vectors, the JDK emulates them. */
-class Vector512KernelTest {
+/** Compares the vector kernel with the scalar one. */
+class VectorKernelTest {
   private final SearchKernel scalar = new ScalarKernel();
   private final SearchKernel vector = KernelSelector.loadVectorKernel();
 
@@ -16,20 +17,51 @@ class Vector512KernelTest {
   void comparesPairsOfAnyLayout() {
     for (int seed = 0; seed < 300; seed++) {
       RandomStream stream = new RandomStream(seed, 1 + seed % 62, 40, 56);
-      long[] records = stream.packRecords(stream.rows);
+      RecordLayout layout = stream.layout.alignFields();
+      long[] records =
+          Arrays.copyOf(
+              stream.packRecords(stream.rows, layout),
+              stream.rows.size() * layout.getWordCount() + SearchKernel.BLOCK_WORD_COUNT);
       long columns = stream.sentColumns.words()[0];
-      FieldMasks masks = new FieldMasks(stream.layout, 0, columns, columns);
+      FieldMasks masks = FieldMasks.create(layout, 0, columns, columns, /* aligned= */ true);
       long[] rows = new long[100];
       Arrays.setAll(
           rows,
           _ ->
               (stream.random.nextLong(stream.rows.size()) << 32
                       | stream.random.nextLong(stream.rows.size()))
-                  * stream.layout.getWordCount());
+                  * layout.getWordCount());
       assertSameResult(kernel -> {
         long[] sets = new long[rows.length];
         kernel.comparePairs(records, rows, 3, rows.length - 2, masks, sets);
         return sets;
+      });
+    }
+  }
+
+  @Test
+  void readsGroupsOfAnySize() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 1000; i++) {
+      int wordCount = random.nextInt(1, 40);
+      int start = random.nextInt(4);
+      int end = start + random.nextInt(2, 30);
+      int partnerCount = random.nextInt(end - start);
+      long[] records = random.longs(20L * wordCount).map(_ -> drawSet(random)).toArray();
+      int[] rows =
+          random
+              .ints(end + SearchKernel.BLOCK_WORD_COUNT, 0, 20)
+              .map(index -> index * wordCount)
+              .toArray();
+      assertSameResult(kernel -> {
+        long[] pairs = new long[end * end + SearchKernel.BLOCK_WORD_COUNT];
+        kernel.listPairs(rows, start, start + partnerCount, start, end, pairs, 1);
+        return Arrays.copyOf(pairs, 1 + (int) GroupMethod.countPairs(end - start, partnerCount));
+      });
+      assertSameResult(kernel -> {
+        long[] differences = new long[wordCount];
+        kernel.uniteDifferences(records, rows, start, end, wordCount, differences);
+        return differences;
       });
     }
   }
@@ -52,6 +84,13 @@ class Vector512KernelTest {
         long[][] target = new long[source.length][end];
         return truncateArrays(
             target, kernel.copyMatching(source, start, end, filter, target, start));
+      });
+      long required = drawSet(random);
+      assertSameResult(kernel -> {
+        int length = end + SearchKernel.BLOCK_WORD_COUNT;
+        long[][] copy = {Arrays.copyOf(sets, length), Arrays.copyOf(others, length)};
+        return truncateArrays(
+            copy, kernel.retainPairs(copy[0], copy[1], start, end, filter, required));
       });
       assertSameResult(kernel -> kernel.findRefuter(sets, start, end, path, rhs));
       assertSameResult(kernel -> kernel.removeRefuted(sets, others, start, end, column, many));

@@ -1,0 +1,93 @@
+package dev.keymine.kernel.region;
+
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.kernel.region.GroupStack.Group;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's copies of groups. A copy is contiguous, and pads each field to whole bytes, so that
+ * one vector instruction compares many columns.
+ */
+final class RecordAligner {
+  /** The records that are copied word by word, which must stay in the first-level cache. */
+  private static final int BATCH_SIZE = 64;
+
+  private final RowComparator comparator;
+  private final int maxRowCount;
+
+  // By word of a copied record: the bits that hold codes, and the packed offset of the first.
+  private final long[] codeMasks;
+  private final int[] sourceOffsets;
+
+  private long[] words = {};
+  private int[] partitionRows = {};
+  private @Nullable RecordArray lastCopy;
+
+  RecordAligner(RecordLayout packed, RowComparator alignedComparator, int maxRowCount) {
+    comparator = alignedComparator;
+    this.maxRowCount = maxRowCount;
+    int[] offsets = comparator.layout.offsets();
+    codeMasks = new long[comparator.recordWordCount];
+    for (int field = 0; field < offsets.length - 1; field++) {
+      int word = offsets[field] / Long.SIZE;
+      long mask = RecordLayout.createMask(packed.getCodeBits(field));
+      if (mask != 0) {
+        codeMasks[word] |= mask << offsets[field];
+        codeMasks[Math.min(word + 1, codeMasks.length - 1)] |= mask >>> 1 >>> ~offsets[field];
+      }
+    }
+    sourceOffsets = new int[codeMasks.length];
+    sourceOffsets[0] = packed.offsets()[0];
+    for (int w = 1; w < codeMasks.length; w++) {
+      sourceOffsets[w] = sourceOffsets[w - 1] + Long.bitCount(codeMasks[w - 1]);
+    }
+  }
+
+  /** Copies the records of {@code group} over the previous copy, and returns the group there. */
+  Group copyGroup(long[] partition, GroupStack stack, Group group) {
+    int size = group.getSize();
+    int wordCount = codeMasks.length;
+    if (size > partitionRows.length || (lastCopy != null && lastCopy.shared)) {
+      int capacity = Math.min(maxRowCount, size + size / 4);
+      words = new long[capacity * wordCount + SearchKernel.BLOCK_WORD_COUNT];
+      partitionRows = new int[capacity];
+    }
+    int[] rows = stack.reserveCopy(group);
+    System.arraycopy(rows, group.start(), partitionRows, 0, size);
+    int newCount = group.newEnd() == 0 ? 0 : moveNewRowsFirst(size, group.newEnd());
+    for (int start = 0; start < size; start += BATCH_SIZE) {
+      for (int w = 0; w < wordCount; w++) {
+        copyWords(partition, start, Math.min(size, start + BATCH_SIZE), w);
+      }
+    }
+    for (int i = 0; i < size; i++) {
+      rows[group.end() + i] = i * wordCount;
+    }
+    lastCopy = new RecordArray(words, comparator, partitionRows);
+    return stack.startCopy(lastCopy, group, newCount * wordCount);
+  }
+
+  private void copyWords(long[] partition, int start, int end, int word) {
+    long[] target = words;
+    int[] rows = partitionRows;
+    long mask = codeMasks[word];
+    int offset = sourceOffsets[word];
+    int wordCount = codeMasks.length;
+    for (int i = start; i < end; i++) {
+      target[i * wordCount + word] =
+          Long.expand(RecordLayout.readBits(partition, rows[i], offset), mask);
+    }
+  }
+
+  private int moveNewRowsFirst(int size, int newEnd) {
+    int count = 0;
+    for (int i = 0; i < size; i++) {
+      int row = partitionRows[i];
+      if (row < newEnd) {
+        partitionRows[i] = partitionRows[count];
+        partitionRows[count++] = row;
+      }
+    }
+    return count;
+  }
+}
