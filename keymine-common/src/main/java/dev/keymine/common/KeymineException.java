@@ -75,6 +75,11 @@ public class KeymineException extends RuntimeException {
     if (cause != null && (message == null || message.equals(cause.toString()))) {
       return describeCause(cause);
     }
+    // Every job cancels some task, and the first use of a pattern switch takes several
+    // milliseconds.
+    if (failure instanceof InterruptedException || failure instanceof CancellationException) {
+      return "cancelled";
+    }
     return switch (failure) {
       case NoSuchFileException _ -> "no such file or directory: " + message;
       case AccessDeniedException _ -> "permission denied: " + message;
@@ -84,7 +89,6 @@ public class KeymineException extends RuntimeException {
       case UnknownHostException _ -> "unknown host: " + message;
       case CharacterCodingException _ -> "invalid text encoding";
       case OutOfMemoryError _ -> "out of memory: " + message;
-      case InterruptedException _, CancellationException _ -> "cancelled";
       case Throwable _ when message != null -> message;
       case EOFException _ -> "the data ends early";
       case ConnectException _ -> "cannot connect";

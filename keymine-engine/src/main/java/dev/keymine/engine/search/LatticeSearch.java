@@ -7,6 +7,7 @@ import dev.keymine.engine.driver.JobStatisticsCollector;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.search.cost.CostModel;
 import dev.keymine.engine.search.fingerprint.driver.BasisSearch;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
 import dev.keymine.engine.search.level.driver.LevelBoundedSearch;
@@ -277,7 +278,8 @@ final class LatticeSearch implements AutoCloseable {
               session.table,
               session.stages,
               searchState,
-              regions.getFingerprintValidator())
+              regions.getFingerprintValidator(),
+              new CostModel(session, searchState, sample, targetLevel))
           .searchLattice(targetLevel)) {
         searchState.finished = searchState.finished.addLevel(targetLevel);
       }

@@ -5,6 +5,7 @@ import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.driver.EncodedTable;
 import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.driver.StageRunner;
+import dev.keymine.engine.search.cost.CostModel;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.witness.driver.MaximalWitnessSearch;
 import dev.keymine.lattice.ColumnSet;
@@ -14,14 +15,9 @@ import dev.keymine.lattice.Region;
 import dev.keymine.lattice.enumeration.CandidateEnumerator;
 import dev.keymine.lattice.enumeration.Candidates;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.ToDoubleFunction;
 
 /**
  * Searches all pivots at once with narrow shuffles, if the result is small. Probes complete the
@@ -33,17 +29,14 @@ public final class BasisSearch {
 
   private static final int CANDIDATE_LIMIT = 4096;
 
-  /** The checks may cost this share of one wide shuffle for each pivot that has candidates. */
-  private static final double BUDGET_SHARE = 0.3;
+  /** The checks replace the regions if they hold, but are lost if they do not. */
+  private static final double BUDGET_SHARE = 0.5;
 
-  /**
-   * What the search by regions spends on each row for a long LHS whose values repeat, as bytes of
-   * network. The groups of such an LHS stay large, and are split once for each of its columns.
-   */
-  private static final double REPEATED_LHS_BYTES = 16;
+  /** Before any evidence, the checks are expected to hold, with the weight of this many. */
+  private static final int PRIOR_HELD_COUNT = 4;
 
-  private static final int MIN_REPEATED_LHS_SIZE = 5;
-  private static final int MAX_REPEATED_LHS_COUNT = 128;
+  /** A batch has at most this many checks for each one that has held. */
+  private static final int BATCH_GROWTH = 3;
 
   /** Real keys have no evidence in the sample. More such checks than this suggest false ones. */
   private static final int UNSUPPORTED_BATCH_SIZE = 12;
@@ -56,10 +49,13 @@ public final class BasisSearch {
   private final StageRunner stages;
   private final SearchState state;
   private final FingerprintValidator validator;
+  private final CostModel costs;
+  private final CostModel.Budget budget;
   private final NearDuplicateProber prober;
 
   private final Random random = new Random(1);
-  private double spentBytes;
+  private int heldCount = PRIOR_HELD_COUNT;
+  private int refutedCount;
   private int batchSize = UNSUPPORTED_BATCH_SIZE;
 
   /** All candidates or, if {@code overflowed}, some of them. */
@@ -70,14 +66,16 @@ public final class BasisSearch {
       EncodedTable table,
       StageRunner stages,
       SearchState state,
-      FingerprintValidator validator) {
+      FingerprintValidator validator,
+      CostModel costs) {
     this.job = job;
     this.table = table;
     this.stages = stages;
     this.state = state;
     this.validator = validator;
-
-    prober = new NearDuplicateProber(job, state, validator);
+    this.costs = costs;
+    budget = costs.createBudget("check_work", BUDGET_SHARE);
+    prober = new NearDuplicateProber(job, state, validator, costs);
   }
 
   /**
@@ -85,26 +83,22 @@ public final class BasisSearch {
    * would cost less.
    */
   public boolean searchLattice(int level) {
-    BooleanSupplier check =
-        () ->
-            checkCandidates(
-                state.universe.without(ItemBlock.KEY_BIT), level, this::estimateBudgetBytes);
     if (validator.inheritsCover()) {
-      return check.getAsBoolean();
+      return checkCandidates(level);
     }
     MaximalWitnessSearch witnesses =
-        new MaximalWitnessSearch(job, table, stages, state, prober.listIdentifiers());
+        new MaximalWitnessSearch(job, table, stages, state, prober.listIdentifiers(), costs, level);
     boolean startsLocally = witnesses.expectsClosePairs();
-    if (startsLocally && witnesses.addWitnesses() && check.getAsBoolean()) {
+    if (startsLocally && witnesses.addWitnesses() && checkCandidates(level)) {
       return true;
     }
     prober.runDisjointProbes();
-    return check.getAsBoolean()
-        || (!startsLocally && witnesses.addWitnesses() && check.getAsBoolean());
+    return checkCandidates(level)
+        || (!startsLocally && witnesses.addWitnesses() && checkCandidates(level));
   }
 
-  private boolean checkCandidates(
-      ColumnSet columns, int level, ToDoubleFunction<List<Item>> estimateBudget) {
+  private boolean checkCandidates(int level) {
+    ColumnSet columns = state.universe.without(ItemBlock.KEY_BIT);
     List<Region> parts = new Region(state.space.getEmptySet(), columns, level).splitRegion();
     List<Region> regions = parts.subList(1, parts.size());
     int unproductiveCount = 0;
@@ -132,7 +126,7 @@ public final class BasisSearch {
       }
       double budgetBytes =
           switch (job.config.shuffleMode()) {
-            case CHEAPEST -> estimateBudget.applyAsDouble(candidates) - spentBytes;
+            case CHEAPEST -> estimateBudgetBytes();
             case NARROW -> Double.POSITIVE_INFINITY;
             case WIDE -> 0;
           };
@@ -174,25 +168,10 @@ public final class BasisSearch {
     return new Enumeration(candidates, false, state.cover.getVersion());
   }
 
-  private double estimateBudgetBytes(List<Item> candidates) {
-    Set<Integer> pivots = new HashSet<>();
-    double wideBytes = 0;
-    int repeatedLhsCount = 0;
-    for (Item candidate : candidates) {
-      int[] bits = candidate.lhs().toArray();
-      double lhsBits =
-          Arrays.stream(bits).mapToDouble(bit -> state.space.selectivityBits()[bit]).sum();
-      repeatedLhsCount +=
-          bits.length >= MIN_REPEATED_LHS_SIZE && Math.pow(2, lhsBits) < (double) job.rowCount
-              ? 1
-              : 0;
-      if (bits.length > 1 && pivots.add(bits[bits.length - 1])) {
-        ColumnSet route = state.space.getEmptySet().with(bits[bits.length - 1]);
-        wideBytes += validator.estimateWideBytes(route);
-      }
-    }
-    return BUDGET_SHARE * wideBytes
-        + Math.min(repeatedLhsCount, MAX_REPEATED_LHS_COUNT) * REPEATED_LHS_BYTES * job.rowCount;
+  /** A refuted check both makes no progress, and leaves several new candidates in its place. */
+  private double estimateBudgetBytes() {
+    double heldShare = (double) heldCount / (heldCount + refutedCount);
+    return heldShare * heldShare * budget.getRemainingWork() * CostModel.NARROW_BYTES_PER_WORK;
   }
 
   private static List<Item> listUnsupportedItems(List<Check> checks) {
@@ -206,7 +185,7 @@ public final class BasisSearch {
   }
 
   /**
-   * Runs the checks, but of those without evidence only a random batch, since one violation may
+   * Runs the first checks, and of those without evidence only a random few, since one violation may
    * refute most of them. The batch doubles while it finds none.
    */
   private boolean runBatch(List<Check> checks) {
@@ -215,9 +194,16 @@ public final class BasisSearch {
     checks.forEach(check -> (check.lacksEvidence() ? unsupported : batch).add(check));
     Collections.shuffle(unsupported, random);
     batch.addAll(0, unsupported.subList(0, Math.min(batchSize, unsupported.size())));
-    spentBytes += BasisPlanner.sumCostBytes(batch);
+    batch.subList(Math.min(batch.size(), BATCH_GROWTH * heldCount), batch.size()).clear();
     long coverVersion = state.cover.getVersion();
-    boolean productive = validator.runChecks(batch);
+    boolean productive = validator.runChecks(batch, budget);
+    for (Check check : batch) {
+      if (state.isUnrefuted(check.item())) {
+        heldCount++;
+      } else if (!check.tentative()) {
+        refutedCount++;
+      }
+    }
     batchSize *= state.cover.getVersion() == coverVersion ? 2 : 1;
     return productive;
   }

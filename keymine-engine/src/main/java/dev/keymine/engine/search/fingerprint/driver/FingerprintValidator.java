@@ -1,6 +1,7 @@
 package dev.keymine.engine.search.fingerprint.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.search.cost.CostModel;
 import dev.keymine.engine.search.state.PairScope;
 import dev.keymine.engine.search.state.SampleEvidence;
 import dev.keymine.engine.search.state.SearchState;
@@ -87,13 +88,6 @@ public final class FingerprintValidator {
         tentative);
   }
 
-  /** Returns the cost of a wide shuffle of all rows by {@code route}. */
-  double estimateWideBytes(ColumnSet route) {
-    return (double) session.rowCount
-        * (streams.createLayout(streams.getWideColumns(route)).getByteCount()
-            + 2 * ROW_OVERHEAD_BYTES);
-  }
-
   /**
    * Returns whether the cover is complete for all but a few new rows, so that most candidates hold.
    */
@@ -116,6 +110,19 @@ public final class FingerprintValidator {
     runShuffles(checks, /* countsExactly= */ false);
     return state.cover.getVersion() != initialVersion
         || state.getProvenItemCount() + abandonedLhsSet.size() > initialCount;
+  }
+
+  /** As the other overload, and charges what the checks have cost to {@code budget}. */
+  boolean runChecks(List<Check> checks, CostModel.Budget budget) {
+    long initialWork = state.getWork();
+    boolean productive = runChecks(checks);
+    // The conflicts of a check take a second pass over the rows.
+    long refutedCount = checks.stream().filter(check -> !state.isUnrefuted(check.item())).count();
+    double bytes =
+        BasisPlanner.sumCostBytes(checks)
+            + (double) refutedCount * ROW_OVERHEAD_BYTES * session.rowCount;
+    budget.addCost(bytes / CostModel.NARROW_BYTES_PER_WORK + (state.getWork() - initialWork));
+    return productive;
   }
 
   /** Finds the conflicting fingerprints of {@code item} in all rows, and records nothing. */

@@ -1,6 +1,7 @@
 package dev.keymine.engine.search.fingerprint.driver;
 
 import dev.keymine.engine.driver.JobContext;
+import dev.keymine.engine.search.cost.CostModel;
 import dev.keymine.engine.search.state.SearchSpace;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.ColumnSet;
@@ -8,6 +9,7 @@ import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -53,11 +55,19 @@ final class NearDuplicateProber {
   private static final double PRIOR_IDENTIFIER_DIFFERENCE_RATE = 0.5;
   private static final double PRIOR_PAIR_COUNT = 16;
 
+  /** The probes may cost this share of the search by regions that they are to replace. */
+  private static final double BUDGET_SHARE = 0.25;
+
+  /** Nearly all pairs agree on a column with less selectivity, which is useless to a probe. */
+  private static final double MIN_INFORMATIVE_BITS = 0.1;
+
   private final JobContext job;
   private final SearchState state;
   private final SearchSpace space;
   private final FingerprintValidator validator;
+  private final CostModel.Budget budget;
   private final ColumnSet columns;
+  private final ColumnSet informativeColumns;
   private final ProbeSelectivity selectivity;
   private final Random random = new Random(1);
 
@@ -71,12 +81,21 @@ final class NearDuplicateProber {
   private int overflowCount;
   private int unproductiveRoundCount;
 
-  NearDuplicateProber(JobContext job, SearchState state, FingerprintValidator validator) {
+  NearDuplicateProber(
+      JobContext job, SearchState state, FingerprintValidator validator, CostModel costs) {
+    budget = costs.createBudget("probe_work", BUDGET_SHARE);
     this.job = job;
     this.state = state;
     this.validator = validator;
     space = state.space;
     columns = space.getRepeatingColumns();
+    informativeColumns =
+        space
+            .getEmptySet()
+            .with(
+                Arrays.stream(columns.toArray())
+                    .filter(bit -> space.selectivityBits()[bit] >= MIN_INFORMATIVE_BITS)
+                    .toArray());
     selectivity = new ProbeSelectivity(state, validator.getEvidence(), job.rowCount);
     determinants.addAll(Collections.nCopies(space.getBitCount(), space.getEmptySet()));
     for (int bit : columns.toArray()) {
@@ -144,13 +163,13 @@ final class NearDuplicateProber {
       toleratedBits = MAX_TOLERATED_COLLISION_BITS;
       return runRound(candidates);
     }
-    if (checks.isEmpty() || roundCount++ == MAX_ROUND_COUNT) {
+    if (checks.isEmpty() || roundCount++ == MAX_ROUND_COUNT || !canAfford(checks)) {
       roundCount = MAX_ROUND_COUNT;
       return false;
     }
     int knownCount = nearDuplicates.size();
     job.statistics.addCount("probes", checks.size());
-    var _ = validator.runChecks(checks);
+    var _ = validator.runChecks(checks, budget);
     probedLhsList.removeAll(listProbedLhs());
     overflowedLhsList.addAll(probedLhsList);
     overflowCount += probedLhsList.isEmpty() ? 0 : 1;
@@ -171,6 +190,12 @@ final class NearDuplicateProber {
     return true;
   }
 
+  /** The first round is the only evidence of whether the table has near-duplicates. */
+  private boolean canAfford(List<Check> checks) {
+    return roundCount == 1
+        || budget.canSpend(BasisPlanner.sumCostBytes(checks) / CostModel.NARROW_BYTES_PER_WORK);
+  }
+
   /**
    * Chooses an LHS. With {@code candidates}, no known pair refutes the LHS for the RHS of one of
    * them. Unless the LHS really determines that RHS, a missing pair then agrees on it.
@@ -178,7 +203,7 @@ final class NearDuplicateProber {
   private ColumnSet chooseLhs(List<ColumnSet> probedLhsList, List<Item> candidates) {
     double[] risks = estimateRisks(probedLhsList, candidates);
     List<Integer> order = new ArrayList<>();
-    for (int bit : columns.toArray()) {
+    for (int bit : informativeColumns.toArray()) {
       order.add(bit);
     }
     order.sort((a, b) ->
@@ -281,17 +306,19 @@ final class NearDuplicateProber {
   }
 
   /**
-   * A pair is a near-duplicate if it agrees on three quarters of the columns, and on half of those
-   * outside the LHS. Correlated columns give many pairs that agree on less.
+   * A pair is a near-duplicate if it agrees on three quarters of the informative columns, and on
+   * half of those outside the LHS. Correlated columns give many pairs that agree on less.
    */
   private void collectNearDuplicates() {
     List<ColumnSet> lhsList = listProbedLhs();
     SetList sets = state.cover.getSets();
     for (int i = 0; i < sets.size() && !lhsList.isEmpty(); i++) {
       ColumnSet agreeSet = ColumnSet.read(sets.getWords(), i);
-      int differenceCount = columns.minus(agreeSet).size();
-      for (ColumnSet lhs : 4 * differenceCount <= columns.size() ? lhsList : List.<ColumnSet>of()) {
-        if (agreeSet.containsAll(lhs) && 2 * differenceCount <= columns.minus(lhs).size()) {
+      int differenceCount = informativeColumns.minus(agreeSet).size();
+      boolean isSimilar = 4 * differenceCount <= informativeColumns.size();
+      for (ColumnSet lhs : isSimilar ? lhsList : List.<ColumnSet>of()) {
+        if (agreeSet.containsAll(lhs)
+            && 2 * differenceCount <= informativeColumns.minus(lhs).size()) {
           nearDuplicates.add(agreeSet);
         }
       }

@@ -3,6 +3,7 @@ package dev.keymine.engine.search.witness.driver;
 import dev.keymine.engine.driver.EncodedTable;
 import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.driver.StageRunner;
+import dev.keymine.engine.search.cost.CostModel;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.witness.protocol.FindWitnesses;
 import dev.keymine.lattice.CandidateSampler;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>On a table of flags, NULLs or few values, arbitrary witnesses leave exponentially many false
  * candidates, all of which a few close pairs of rows refute. So single random candidates go to the
  * workers, which extend each LHS for as long as their own rows violate it. That takes passes over
- * the rows for each witness, and so continues only while it finds close pairs. It verifies nothing.
- * journal/maximal-witnesses.md has the measurements.
+ * the rows for each witness, and so continues only while it finds close pairs, and within its
+ * budget. It verifies nothing. journal/maximal-witnesses.md has the measurements.
  */
 public final class MaximalWitnessSearch {
   /** A lattice of fewer columns is small enough to enumerate whole. */
@@ -42,8 +43,20 @@ public final class MaximalWitnessSearch {
   /** Each round reads the rows again, which costs as much as several queries. */
   private static final int MIN_ROUND_QUERY_COUNT = 16;
 
-  /** A one-hot variable takes up to one round for each of its columns. */
-  private static final int MIN_ROUND_LIMIT = 64;
+  /** Each round has at most this many times the queries of the one before. */
+  private static final int ROUND_GROWTH = 4;
+
+  /** Small, since the regions learn as they run, and so cost less than a weak cover suggests. */
+  private static final double BUDGET_SHARE = 1.0 / 32;
+
+  /**
+   * The plans that the first close pair of an RHS saves, which the estimate of the regions does not
+   * include. The n-th saves one n-th of this, since many of them indicate a large result.
+   */
+  private static final double CLOSE_PAIR_YIELD_WORK = 400_000;
+
+  /** What a query costs the driver, whatever the rows. */
+  private static final double DRAW_WORK = 5000;
 
   /** An RHS is given up after this many queries in a row without a close pair. */
   private static final int MAX_MISS_COUNT = 3;
@@ -61,6 +74,8 @@ public final class MaximalWitnessSearch {
   private final SearchState state;
   private final EncodedTable table;
   private final StageRunner stages;
+  private final CostModel.Budget budget;
+  private final int level;
   private final ColumnSet columns;
   private final ColumnSet preferredColumns;
   private final ColumnSet identifiers;
@@ -71,6 +86,12 @@ public final class MaximalWitnessSearch {
 
   private final List<Target> targets = new ArrayList<>();
 
+  /** The work for each query of the last round. */
+  private double queryWork;
+
+  /** The workers that answered the last round. */
+  private int workerCount;
+
   /** One right-hand side. */
   private static final class Target {
     final int rhsBit;
@@ -79,6 +100,7 @@ public final class MaximalWitnessSearch {
     final List<ColumnSet> unrefutedLhsList = new ArrayList<>();
 
     int missCount;
+    int closeCount;
 
     Target(int rhsBit) {
       this.rhsBit = rhsBit;
@@ -92,7 +114,11 @@ public final class MaximalWitnessSearch {
       EncodedTable table,
       StageRunner stages,
       SearchState state,
-      ColumnSet identifiers) {
+      ColumnSet identifiers,
+      CostModel costs,
+      int level) {
+    budget = costs.createBudget("witness_work", BUDGET_SHARE);
+    this.level = level;
     this.identifiers = identifiers;
     this.job = job;
     this.state = state;
@@ -142,10 +168,20 @@ public final class MaximalWitnessSearch {
     }
     // The other rows may refute what the pilot's rows satisfy.
     targets.forEach(target -> target.unrefutedLhsList.clear());
-    for (int round = 0;
-        round < Math.max(MIN_ROUND_LIMIT, columns.size()) && !targets.isEmpty();
-        round++) {
-      runRound(drawQueries(Math.max(MIN_ROUND_QUERY_COUNT, targets.size())), Integer.MAX_VALUE);
+    double workerRowCount = (double) job.rowCount / workerCount;
+    queryWork *=
+        Math.max(1, Math.min(workerRowCount, job.config.witnessRowCount()) / pilotRowCount);
+    for (int count = MIN_ROUND_QUERY_COUNT; !targets.isEmpty(); count *= ROUND_GROWTH) {
+      count = Math.min(count, Math.max(MIN_ROUND_QUERY_COUNT, targets.size()));
+      if (!budget.canSpend(count * queryWork)) {
+        count = Math.min(count, (int) (budget.getRemainingWork() / queryWork));
+        if (count < PILOT_QUERY_COUNT) {
+          break;
+        }
+      }
+      runRound(drawQueries(count), Integer.MAX_VALUE);
+      // A short round must not always serve the same targets.
+      Collections.rotate(targets, -count);
       targets.removeIf(target -> target.missCount >= MAX_MISS_COUNT);
     }
     state.cover.compactSets(job.compute);
@@ -223,6 +259,10 @@ public final class MaximalWitnessSearch {
       Target target = draws.get(i).target;
       target.missCount = close[i] ? 0 : target.missCount + 1;
       closeCount += close[i] ? 1 : 0;
+      // A longer LHS is no candidate of this job.
+      if (close[i] && draws.get(i).query.lhs().size() <= level) {
+        budget.addYield(CLOSE_PAIR_YIELD_WORK / ++target.closeCount);
+      }
     }
     job.statistics.addCount("close_witnesses", closeCount);
     return closeCount > 0;
@@ -256,6 +296,12 @@ public final class MaximalWitnessSearch {
                         Math.min(maxRowCount, job.config.witnessRowCount()),
                         queries)));
     job.statistics.addCount("witness_queries", queries.size());
+    double work =
+        DRAW_WORK * queries.size()
+            + replies.stream().mapToLong(FindWitnesses.Reply::workCount).sum();
+    budget.addCost(work);
+    queryWork = work / queries.size();
+    workerCount = replies.size();
     SetList agreeSets = new SetList(columns.words().length);
     for (FindWitnesses.Reply reply : replies) {
       reply.agreeSets().forEach(agreeSet -> agreeSets.add(agreeSet.words()));

@@ -34,6 +34,8 @@ public record FindWitnesses(
 
   /**
    * {@code agreeSets[i]} is the agree set of two rows that violate query {@code queryIndexes[i]}.
+   *
+   * @param workCount what the request has cost, in the unit of the regions' work
    */
-  public record Reply(int[] queryIndexes, List<ColumnSet> agreeSets) {}
+  public record Reply(int[] queryIndexes, List<ColumnSet> agreeSets, long workCount) {}
 }

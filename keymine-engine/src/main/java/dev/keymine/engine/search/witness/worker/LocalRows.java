@@ -9,6 +9,7 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The exact codes of some rows, with one array for each byte of each column. The hash of a column
@@ -21,7 +22,12 @@ final class LocalRows {
 
   private static final int HASHED_ROWS_PER_TASK = 1 << 16;
 
+  /** Reading or hashing this many bytes of codes is one unit of work, as is grouping one row. */
+  private static final int BYTES_PER_WORK = 12;
+
   final ColumnSet columns;
+
+  private final LongAdder byteCount = new LongAdder();
 
   /** {@code planes[bit][i][row]} is byte {@code i} of a code. */
   private final byte[][][] planes;
@@ -40,6 +46,7 @@ final class LocalRows {
     int[] bits = columns.toArray();
     planes = new byte[columns.words().length * Long.SIZE][][];
     compute.runAll(bits.length, i -> planes[bits[i]] = readColumn(request, i, chunks, rowCount));
+    byteCount.add((long) rowCount * getBytesPerRow(request));
     rowHashes = new long[rowCount];
     compute.runAll(
         Math.ceilDiv(rowCount, HASHED_ROWS_PER_TASK),
@@ -48,11 +55,21 @@ final class LocalRows {
   }
 
   static int getBytesPerRow(FindWitnesses request) {
-    int byteCount = OVERHEAD_BYTES_PER_ROW;
+    int rowBytes = OVERHEAD_BYTES_PER_ROW;
     for (int i = 0; i < request.codeBits().length; i++) {
-      byteCount += getPlaneCount(request, i);
+      rowBytes += getPlaneCount(request, i);
     }
-    return byteCount;
+    return rowBytes;
+  }
+
+  /** Returns the work so far on these rows, by all threads. */
+  long getWorkCount() {
+    return byteCount.sum() / BYTES_PER_WORK;
+  }
+
+  /** Counts the work of grouping {@code count} hashes. */
+  void countGroupedRows(int count) {
+    byteCount.add((long) count * BYTES_PER_WORK);
   }
 
   /** Writes the hash of {@code set} for each of the first {@code count} of {@code rows}. */
@@ -69,6 +86,7 @@ final class LocalRows {
   /** Adds {@code factor} times the hash of {@code set} to {@code hashes}. */
   void addHashes(ColumnSet set, int factor, int[] rows, int count, long[] hashes) {
     for (int bit : set.toArray()) {
+      byteCount.add((long) count * planes[bit].length);
       for (int plane = 0; plane < planes[bit].length; plane++) {
         addPlane(planes[bit][plane], factor * getMultiplier(bit, plane), rows, count, hashes);
       }
@@ -100,6 +118,7 @@ final class LocalRows {
     }
     int[] differenceCounts = new int[count];
     for (int column : columns.toArray()) {
+      byteCount.add(2L * count * planes[column].length);
       int keptCount = 0;
       for (int i = 0; i < count; i++) {
         int differenceCount = differenceCounts[i] + (areEqual(column, row, rows[i]) ? 0 : 1);

@@ -143,6 +143,7 @@ final class WitnessFinder {
    * there is none, it keeps all rows and returns false.
    */
   private boolean retainViolatingRows() {
+    table.countGroupedRows(rowCount);
     HashGrouper.findFirstIndexes(extendedHashes, rowCount, slots, firstIndexes);
     if (!markViolatedGroups()) {
       return false;

@@ -49,6 +49,7 @@ public final class WitnessOperators {
         new WitnessFinder.Witness[request.queries().size()];
     // Most queries are settled by a short prefix of the rows.
     int shift = 0;
+    long workCount = 0;
     while (rowCount >> (shift + PREFIX_GROWTH_BITS) >= MIN_PREFIX_ROW_COUNT) {
       shift += PREFIX_GROWTH_BITS;
     }
@@ -58,11 +59,12 @@ public final class WitnessOperators {
       try {
         LocalRows table = new LocalRows(request, chunks, rowCount >> shift, compute);
         runOpenQueries(request.queries(), witnesses, table, compute);
+        workCount += table.getWorkCount();
       } finally {
         memory.release(bytes);
       }
     }
-    return createReply(witnesses);
+    return createReply(witnesses, workCount);
   }
 
   private static int[] listOpenQueries(WitnessFinder.@Nullable Witness[] witnesses) {
@@ -90,7 +92,8 @@ public final class WitnessOperators {
                 finder.findWitness(queries.get(indexes[i]), witnesses[indexes[i]]));
   }
 
-  private static FindWitnesses.Reply createReply(WitnessFinder.@Nullable Witness[] witnesses) {
+  private static FindWitnesses.Reply createReply(
+      WitnessFinder.@Nullable Witness[] witnesses, long workCount) {
     IntStream.Builder queryIndexes = IntStream.builder();
     List<ColumnSet> agreeSets = new ArrayList<>();
     for (int i = 0; i < witnesses.length; i++) {
@@ -102,6 +105,6 @@ public final class WitnessOperators {
         }
       }
     }
-    return new FindWitnesses.Reply(queryIndexes.build().toArray(), agreeSets);
+    return new FindWitnesses.Reply(queryIndexes.build().toArray(), agreeSets, workCount);
   }
 }
