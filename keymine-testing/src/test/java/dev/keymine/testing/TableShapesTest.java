@@ -161,6 +161,35 @@ class TableShapesTest {
     assertThat(getCount(outcome, "close_witnesses")).isPositive();
   }
 
+  @Test
+  void limitsTheWitnessesAndProbesOnRareFieldsWithMaxLhs() throws IOException {
+    RandomTable table =
+        createTable(
+            40_000,
+            row ->
+                createRow(
+                    70,
+                    c ->
+                        c < 6
+                            ? "" + random.nextInt(4 << c)
+                            : random.nextInt(2000) == 0 ? "" + random.nextInt(5) : null));
+
+    JobOutcome outcome = runJob(table, 1, /* nullsDistinct= */ false, /* maxLhs= */ 2);
+
+    assertThat(outcome.result().checkedLevel()).isEqualTo(2);
+    assertThat(getCount(outcome, "witness_queries")).isLessThan(40);
+    assertThat(getCount(outcome, "probes")).isLessThan(5);
+  }
+
+  @Test
+  void abandonsTheChecksIfMostAreRefuted() throws IOException {
+    RandomTable table = createTable(30_000, row -> createRow(22, c -> "" + row % (c + 2)));
+
+    JobOutcome outcome = runJob(table, 1, /* nullsDistinct= */ false);
+
+    assertThat(getCount(outcome, "suspect_checks")).isLessThan(40);
+  }
+
   private static void assertMatchesReference(
       JobOutcome outcome, RandomTable table, boolean nullsDistinct) throws IOException {
     assertThat(EngineScenario.listItems(outcome.result()))

@@ -7,6 +7,7 @@ import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.kernel.region.BranchPlanner.Branch;
 import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,8 @@ public final class CostModel {
 
   /** What a row of a wide shuffle costs apart from its codes. */
   private static final int WIDE_ROW_OVERHEAD_BYTES = 4;
+
+  private static final int SCANNED_SETS_PER_WORK = 8;
 
   private final ClusterSession session;
   private final SearchState state;
@@ -84,6 +87,15 @@ public final class CostModel {
   /** Returns a budget of {@code share} of the regions' work, whose costs go to a job's counter. */
   public Budget createBudget(String counterName, double share) {
     return new Budget(counterName, share);
+  }
+
+  /**
+   * Returns what the regions would spend on plans, whatever the rows, if {@code candidates} are all
+   * that are left. Each column of an LHS is a node, whose plan scans the cover.
+   */
+  public double estimatePlanningWork(List<Item> candidates) {
+    double nodeCount = candidates.stream().mapToInt(item -> item.lhs().size()).sum();
+    return nodeCount * state.cover.countSets() / SCANNED_SETS_PER_WORK;
   }
 
   /** Returns the estimate, or a lower bound of it that is at least {@code sufficientWork}. */

@@ -38,6 +38,9 @@ public final class BasisSearch {
   /** A batch has at most this many checks for each one that has held. */
   private static final int BATCH_GROWTH = 3;
 
+  /** The requests of a check cost as much as this many more rows. */
+  private static final int CHECK_OVERHEAD_ROW_COUNT = 4096;
+
   /** Real keys have no evidence in the sample. More such checks than this suggest false ones. */
   private static final int UNSUPPORTED_BATCH_SIZE = 12;
 
@@ -126,7 +129,7 @@ public final class BasisSearch {
       }
       double budgetBytes =
           switch (job.config.shuffleMode()) {
-            case CHEAPEST -> estimateBudgetBytes();
+            case CHEAPEST -> estimateBudgetBytes(candidates);
             case NARROW -> Double.POSITIVE_INFINITY;
             case WIDE -> 0;
           };
@@ -169,9 +172,13 @@ public final class BasisSearch {
   }
 
   /** A refuted check both makes no progress, and leaves several new candidates in its place. */
-  private double estimateBudgetBytes() {
+  private double estimateBudgetBytes(List<Item> candidates) {
     double heldShare = (double) heldCount / (heldCount + refutedCount);
-    return heldShare * heldShare * budget.getRemainingWork() * CostModel.NARROW_BYTES_PER_WORK;
+    double work =
+        (budget.getRemainingWork() + BUDGET_SHARE * costs.estimatePlanningWork(candidates))
+            * job.rowCount
+            / (job.rowCount + CHECK_OVERHEAD_ROW_COUNT);
+    return heldShare * heldShare * work * CostModel.NARROW_BYTES_PER_WORK;
   }
 
   private static List<Item> listUnsupportedItems(List<Check> checks) {
