@@ -30,6 +30,8 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [cold-pipeline](cold-pipeline.md) | The cold job: scan, encoding and single checks (*removed:* the seeding of sparse columns) |
 | | [next-night](next-night.md) | Reuse of an earlier job, as a scope of the search |
 | | [basis-search](basis-search.md) | Probes, the basis, and two-byte fingerprints |
+| | [cost-model](cost-model.md) | One estimate of the regions as the budget of witnesses, probes and checks |
+| | [sparse-columns](sparse-columns.md) | Work that follows the rows with a value |
 | | [maximal-witnesses](maximal-witnesses.md) | Maximal witnesses, and tables with small results but large lattices |
 | | [enumeration](enumeration.md) | Enumerating the result |
 | | [cover-compaction](cover-compaction.md) | Compacting the negative cover, and a cover of 200 million sets |

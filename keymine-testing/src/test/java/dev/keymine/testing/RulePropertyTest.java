@@ -8,6 +8,7 @@ import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.RuleOutcome;
 import dev.keymine.storage.spi.Snapshot;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -68,6 +69,23 @@ class RulePropertyTest {
   void countsCandidatesThatOnlySomeValuesOfTheirPivotViolate(@TempDir Path root) {
     assertThat(checkRandomRows(root, RulePropertyTest::drawNearlyDeterminedRow))
         .contains("confined_candidates");
+  }
+
+  @Test
+  void countsCandidatesWithSparseColumns(@TempDir Path root) {
+    assertThat(checkRandomRows(root, RulePropertyTest::drawSparseRow)).contains("local_steps");
+  }
+
+  /** Columns 2 to 4 are mostly NULL, and 5 and 6 mostly 0. Half of their other values coincide. */
+  private static List<String> drawSparseRow(SplittableRandom random) {
+    List<String> row = new ArrayList<>(List.of("" + random.nextInt(150), "" + random.nextInt(4)));
+    boolean isDetailed = random.nextInt(20) == 0;
+    for (int column = 2; column < 7; column++) {
+      String dominantValue = column < 5 ? null : "0";
+      String otherValue = column >= 5 && random.nextBoolean() ? null : "1" + random.nextInt(2);
+      row.add(random.nextInt(isDetailed ? 2 : 10 * column) == 0 ? otherValue : dominantValue);
+    }
+    return row;
   }
 
   /** Returns the names of the jobs' counters. */

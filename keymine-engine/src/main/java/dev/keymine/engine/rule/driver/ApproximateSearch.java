@@ -33,7 +33,12 @@ final class ApproximateSearch {
   private static final int BYTES_PER_ITEM = 512;
 
   /** The most items, over all its candidates, in one request. */
-  private static final int BATCH_ITEM_COUNT = 1 << 18;
+  private static final int MAX_BATCH_ITEM_COUNT = 1 << 21;
+
+  /** An item of a request and its copies take a few percent of this much memory. */
+  private static final int MEMORY_BYTES_PER_BATCH_ITEM = 1024;
+
+  private static final int MIN_BATCH_ITEM_COUNT = 1 << 18;
 
   private final ClusterSession session;
   private final long memoryBytes;
@@ -71,8 +76,12 @@ final class ApproximateSearch {
   boolean searchLevels() {
     RuleCounter rules =
         session.rowCount <= 1 ? null : new RuleCounter(session, selectedColumns, memoryBytes);
+    SampledColumns columns =
+        rules == null
+            ? null
+            : SampledColumns.measureColumns(session, rules.sample, selectedColumns);
     if (checkedLevel < 0) {
-      orderColumns(rules);
+      orderColumns(columns);
     }
     while (checkedLevel < maxLhs) {
       Map<ColumnSet, ColumnSet> openRhsByLhs = listCandidates();
@@ -83,8 +92,8 @@ final class ApproximateSearch {
       openRhsByLhs.forEach((lhs, rhs) ->
           candidates.add(
               new CandidateCounts(lhs, new Candidate(listColumns(lhs), listColumns(rhs)))));
-      if (rules != null) {
-        countCandidates(new CandidateCounter(session, rules, limit), candidates);
+      if (rules != null && columns != null) {
+        countCandidates(new CandidateCounter(session, rules, columns, limit), candidates);
       }
       long itemCount =
           candidates.stream().mapToLong(each -> each.getCandidate().rhs().length).sum();
@@ -109,24 +118,19 @@ final class ApproximateSearch {
         items.stream().filter(item -> item.lhs().size() <= checkedLevel).toList());
   }
 
-  private void orderColumns(@Nullable RuleCounter rules) {
-    long[] pairCounts = new long[session.snapshot.schema().columns().size()];
-    if (rules != null) {
-      session.compute.runAll(
-          selectedColumns.length,
-          i ->
-              pairCounts[selectedColumns[i]] =
-                  rules.sample.countValues(selectedColumns[i]).pairCount());
-    }
+  private void orderColumns(@Nullable SampledColumns columns) {
+    int columnCount = session.snapshot.schema().columns().size();
+    double[] selectivityBits =
+        columns == null ? new double[columnCount] : columns.selectivityBits();
     columnsByBit =
         IntStream.concat(
                 IntStream.of(Candidate.KEY),
                 Arrays.stream(selectedColumns)
                     .boxed()
-                    .sorted(Comparator.comparingLong(column -> pairCounts[column]))
+                    .sorted(Comparator.comparingDouble(column -> -selectivityBits[column]))
                     .mapToInt(column -> column))
             .toArray();
-    bitsByColumn = new int[pairCounts.length];
+    bitsByColumn = new int[columnCount];
     for (int bit = 1; bit < columnsByBit.length; bit++) {
       bitsByColumn[columnsByBit[bit]] = bit;
     }
@@ -172,8 +176,15 @@ final class ApproximateSearch {
 
   private void countCandidates(CandidateCounter counter, List<CandidateCounts> candidates) {
     session.statistics.countCandidates(candidates.size());
+    // Each request reads its rows again, so requests are as large as the memory allows.
+    int batchItemCount =
+        Math.clamp(
+            Math.min(memoryBytes, session.workers.getMinMemoryBudget().totalBytes())
+                / MEMORY_BYTES_PER_BATCH_ITEM,
+            MIN_BATCH_ITEM_COUNT,
+            MAX_BATCH_ITEM_COUNT);
     int batchSize =
-        Math.clamp(BATCH_ITEM_COUNT / columnsByBit.length, 1, session.config.maxBatchSize());
+        Math.clamp(batchItemCount / columnsByBit.length, 1, session.config.maxBatchSize());
     splitList(candidates, batchSize).forEach(counter::refuteLocally);
     List<CandidateCounts> open = CandidateCounts.selectOpen(candidates);
     if (checkedLevel < 0) {

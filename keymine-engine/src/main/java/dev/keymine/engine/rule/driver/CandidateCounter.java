@@ -49,10 +49,12 @@ final class CandidateCounter {
 
   private final ClusterSession session;
   private final RuleCounter rules;
+  private final SampledColumns columns;
   private final long limit;
   private final double firstRowCount;
 
-  CandidateCounter(ClusterSession session, RuleCounter rules, long limit) {
+  CandidateCounter(ClusterSession session, RuleCounter rules, SampledColumns columns, long limit) {
+    this.columns = columns;
     this.session = session;
     this.rules = rules;
     this.limit = limit;
@@ -64,7 +66,8 @@ final class CandidateCounter {
 
   /**
    * Drops the items that some rows of each worker refute, without a shuffle. More rows are read for
-   * the candidates whose counts promise a refutation within {@link #MAX_LOCAL_SHARE} of the table.
+   * the candidates whose counts promise a refutation within {@link #MAX_LOCAL_SHARE} of the table,
+   * and all rows for those with a sparse RHS that need no shuffle to find a partner.
    */
   void refuteLocally(List<CandidateCounts> candidates) {
     List<CandidateCounts> promising = candidates;
@@ -72,9 +75,12 @@ final class CandidateCounter {
     for (double rowCount = firstRowCount; !promising.isEmpty(); rowCount *= STEP_GROWTH_FACTOR) {
       countLocally(promising, rowCount);
       double growth = maxRowCount / rowCount;
+      boolean hasMoreRows = rowCount < session.rowCount;
       promising =
           promising.stream()
-              .filter(each -> growth > 2 && each.getMaxCount() * growth > limit)
+              .filter(each ->
+                  (growth > 2 && each.getMaxCount() * growth > limit)
+                      || (hasMoreRows && columns.hasLocalSparseViolations(each.getCandidate())))
               .toList();
       candidates.forEach(CandidateCounts::clearCounts);
     }
@@ -86,7 +92,10 @@ final class CandidateCounter {
     // Twice a worker's share of the limit refutes an item that is violated evenly.
     CountRemovals task =
         CandidateCounts.createTask(
-            candidates, Math.min(limit, 2 * limit / senderCount), session.options.nullsDistinct());
+            candidates,
+            Math.min(limit, 2 * limit / senderCount),
+            columns.dominantCodes(),
+            session.options.nullsDistinct());
     List<long[][]> replies =
         session.stages.queryTable(shardIndexes ->
             new CountRemovals.OnShards(
@@ -253,7 +262,8 @@ final class CandidateCounter {
     double rowCount = Arrays.stream(rowCounts).sum();
     boolean nullsDistinct = session.options.nullsDistinct();
     session.statistics.addCount("approximate_steps", 1);
-    CountRemovals task = CandidateCounts.createTask(candidates, limit, nullsDistinct);
+    CountRemovals task =
+        CandidateCounts.createTask(candidates, limit, columns.dominantCodes(), nullsDistinct);
     List<long[][]> replies =
         shuffler.reduceRows(
             new ShufflePlan(

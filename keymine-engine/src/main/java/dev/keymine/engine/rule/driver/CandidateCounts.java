@@ -26,7 +26,7 @@ final class CandidateCounts {
 
   /** Returns the task that counts each open item until it is above {@code limit} in all. */
   static CountRemovals createTask(
-      List<CandidateCounts> candidates, long limit, boolean nullsDistinct) {
+      List<CandidateCounts> candidates, long limit, long[] dominantCodes, boolean nullsDistinct) {
     long[][] limits = new long[candidates.size()][];
     for (int i = 0; i < limits.length; i++) {
       long[] counts = candidates.get(i).counts;
@@ -34,7 +34,10 @@ final class CandidateCounts {
       Arrays.setAll(limits[i], rhs -> limit - counts[rhs]);
     }
     return new CountRemovals(
-        candidates.stream().map(CandidateCounts::getCandidate).toList(), limits, nullsDistinct);
+        candidates.stream().map(CandidateCounts::getCandidate).toList(),
+        limits,
+        dominantCodes,
+        nullsDistinct);
   }
 
   /** Adds the replies to a task of {@code candidates}, and drops the items above {@code limit}. */

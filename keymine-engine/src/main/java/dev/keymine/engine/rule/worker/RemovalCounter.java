@@ -2,12 +2,16 @@ package dev.keymine.engine.rule.worker;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.Memory;
+import dev.keymine.engine.rule.protocol.Candidate;
 import dev.keymine.engine.rule.protocol.CountRemovals;
 import dev.keymine.engine.runtime.MemoryAccount;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Executes {@link CountRemovals}. Its tasks share the counts, so that all drop a refuted item. */
 final class RemovalCounter {
@@ -16,8 +20,43 @@ final class RemovalCounter {
 
   private static final int MIN_BLOCK_SIZE = 16;
 
+  /** An LHS that ends in a sparse column counts as this fraction of a candidate. */
+  private static final int SPARSE_COST_DIVISOR = 32;
+
   private final CountRemovals task;
   private final AtomicLongArray[] counts;
+
+  /** A partition, and the minority records that its unfinished tasks share. */
+  private final class SharedPartition {
+    final PartitionCodes rows;
+    final AtomicInteger unfinishedTaskCount;
+
+    /** By table column. Tasks may repeat each other's work, and an element is safe to publish. */
+    final @Nullable MinorityRecords[] minorityRecords =
+        new MinorityRecords[task.dominantCodes().length];
+
+    SharedPartition(PartitionCodes rows, int taskCount) {
+      this.rows = rows;
+      unfinishedTaskCount = new AtomicInteger(taskCount);
+    }
+
+    MinorityRecords getMinorityRecords(int column) {
+      MinorityRecords records = minorityRecords[column];
+      if (records == null) {
+        records =
+            MinorityRecords.readColumn(
+                rows, column, task.dominantCodes()[column], task.nullsDistinct());
+        minorityRecords[column] = records;
+      }
+      return records;
+    }
+
+    void finishTask() {
+      if (unfinishedTaskCount.decrementAndGet() == 0) {
+        Arrays.fill(minorityRecords, null);
+      }
+    }
+  }
 
   private RemovalCounter(CountRemovals task) {
     this.task = task;
@@ -32,22 +71,22 @@ final class RemovalCounter {
     int candidateCount = task.candidates().size();
     int maxRowCount = partitions.stream().mapToInt(PartitionCodes::getRecordCount).max().orElse(0);
     int blockSize = Math.max(MIN_BLOCK_SIZE, TASK_ROW_VISIT_COUNT / (maxRowCount + 1));
-    int blockCount = Math.ceilDiv(candidateCount, blockSize);
-    long columnCount =
-        task.candidates().stream()
-            .flatMapToInt(candidate -> Arrays.stream(candidate.listColumns()))
-            .distinct()
-            .count();
+    int[] blockStarts = counter.listBlockStarts(blockSize);
+    int blockCount = blockStarts.length - 1;
+    List<SharedPartition> sharedPartitions =
+        partitions.stream().map(rows -> counter.new SharedPartition(rows, blockCount)).toList();
+    long columnCount = countColumns(task);
     compute.runAll(
         partitions.size() * blockCount,
         taskIndex -> {
-          PartitionCodes rows = partitions.get(taskIndex / blockCount);
-          int start = taskIndex % blockCount * blockSize;
+          SharedPartition partition = sharedPartitions.get(taskIndex / blockCount);
+          int block = taskIndex % blockCount;
           try (MemoryAccount account = new MemoryAccount(memory)) {
             account.reserve(
-                rows.getRecordCount()
+                partition.rows.getRecordCount()
                     * (CountRemovals.BYTES_PER_ROW + Integer.BYTES * columnCount));
-            counter.countBlock(rows, start, Math.min(start + blockSize, candidateCount));
+            counter.countBlock(partition, blockStarts[block], blockStarts[block + 1]);
+            partition.finishTask();
           }
         });
     long[][] totals = new long[candidateCount][];
@@ -58,43 +97,59 @@ final class RemovalCounter {
     return totals;
   }
 
-  private void countBlock(PartitionCodes rows, int start, int end) {
-    RowPartition partition = null;
-    // Element k has the groups of the first k columns of previousLhs.
-    List<RowPartition.Groups> prefixes = new ArrayList<>();
-    int[] previousLhs = {};
+  private static int countColumns(CountRemovals task) {
+    BitSet columns = new BitSet();
+    for (Candidate candidate : task.candidates()) {
+      for (int column : candidate.lhs()) {
+        columns.set(column);
+      }
+      for (int column : candidate.rhs()) {
+        if (column != Candidate.KEY) {
+          columns.set(column);
+        }
+      }
+    }
+    return columns.cardinality();
+  }
+
+  /** Returns the index of each block's first candidate, followed by the number of candidates. */
+  private int[] listBlockStarts(int blockSize) {
+    IntStream.Builder starts = IntStream.builder();
+    long remainingCost = 0;
+    for (int index = 0; index < counts.length; index++) {
+      if (remainingCost <= 0) {
+        starts.add(index);
+        remainingCost = (long) blockSize * SPARSE_COST_DIVISOR;
+      }
+      int[] lhs = task.candidates().get(index).lhs();
+      remainingCost -=
+          lhs.length > 0 && task.isSparse(lhs[lhs.length - 1]) ? 1 : SPARSE_COST_DIVISOR;
+    }
+    return starts.add(counts.length).build().toArray();
+  }
+
+  private void countBlock(SharedPartition partition, int start, int end) {
+    LhsGrouper grouper = null;
     for (int index = start; index < end; index++) {
       if (!isOpen(index)) {
         continue;
       }
-      if (partition == null) {
-        int[] weights = new int[rows.getRecordCount()];
-        Arrays.fill(weights, 1);
-        partition = new RowPartition(rows, weights, task.nullsDistinct());
-        prefixes.add(partition.groupAll());
+      if (grouper == null) {
+        grouper = new LhsGrouper(task, partition.rows, partition::getMinorityRecords);
       }
-      int[] lhs = task.candidates().get(index).lhs();
-      int mismatch = Arrays.mismatch(previousLhs, lhs);
-      for (int size = mismatch < 0 ? lhs.length : mismatch; size < lhs.length; size++) {
-        prefixes.subList(size + 1, prefixes.size()).clear();
-        // Nearly all values of the first column repeat in a reducer's partition.
-        RowPartition.Groups groups =
-            size == 0
-                ? prefixes.getFirst()
-                : partition.dropUniqueRecords(prefixes.get(size), lhs[size]);
-        prefixes.add(partition.refineGroups(groups, lhs[size], false));
+      if (grouper.selectLhs(task.candidates().get(index).lhs())) {
+        countCandidate(grouper, index);
       }
-      previousLhs = lhs;
-      countCandidate(partition, prefixes.get(lhs.length), index);
     }
   }
 
-  private void countCandidate(RowPartition partition, RowPartition.Groups groups, int index) {
+  private void countCandidate(LhsGrouper grouper, int index) {
     int[] rhs = task.candidates().get(index).rhs();
-    for (int i = 0; i < rhs.length && groups.count() > 0; i++) {
+    for (int i = 0; i < rhs.length; i++) {
       long remaining = task.limits()[index][i] - counts[index].get(i);
-      if (remaining >= 0) {
-        counts[index].addAndGet(i, partition.countRemovals(groups, rhs[i], remaining));
+      long count = remaining < 0 ? 0 : grouper.countRemovals(rhs[i], remaining);
+      if (count > 0) {
+        counts[index].addAndGet(i, count);
       }
     }
   }

@@ -1,0 +1,52 @@
+# One cost model for witnesses, probes and checks
+
+## Problem
+
+Three strategies run before the search by regions, and constants decided how long. The witnesses had up to 64 rounds of a query for each RHS, whatever `--max-lhs`: on a million rows with 80 rarely
+filled columns they took 47 of 52 s. The checks had an allowance for each long LHS whose values repeat, which admitted 381 checks on 2 million charges, of which 370 failed; the regions then
+ran anyway. On the shape `remainders`, 560 of 663 checks failed. The probes took any pair that agrees on three quarters of the columns for a near-duplicate, which on sparse columns is every pair.
+
+Times are single runs of the whole process on 4 hyper-threads of a loaded machine.
+
+## The estimate
+
+We use Knuth's estimator on the tree of plans. A walk takes one sampled row, compares it with 2,048 others, and follows a random branch for as long as a reducer would split its group. The first version, in millions of units:
+
+| Table | Estimate on the seed's cover | After witnesses and probes | Counted work of the regions |
+|---|---|---|---|
+| `grid` | 273 | 271 | 232 |
+| `remainders` | 755 | 1,190 | 452, after 661 checks |
+| `half_nulls` | 11 | 7 | 36 |
+| `survey` | 18 | 4 | 22 |
+| charges, 2 million rows | 637 | 93 | 126, without any check |
+| `funnel` | 1,710 | 1,950 | 32 |
+| Identifiers that are unique or NULL, 500,000 rows | 24,400 | 3,670 | 568 |
+| `skewed`, `random_bits` | 126,000 and 71,100 | 0 and 3 | Not run |
+
+It is within a factor of 6 on dense columns once the cover has the close pairs, and up to 60 times too high on sparse ones. It separates the tables that need witnesses by orders of magnitude, so their share
+is only 1/32. A full estimate took 20 to 350 ms without the startup cache. The walks therefore stop once their sum answers the question, and a table gets one for each 4,096 rows.
+
+## What the estimate cannot do
+
+- **It omits the plans.** On 10,000 rows of flags it is at most the 50 million pairs, while the plans and the cover explode. A close pair therefore earns a fixed credit. `one_hot_wide` needs 230,000 units for each of its
+  557 pairs, and the sparse tables pay 1 to 8 million. The credit falls as 1/n for each RHS, so that a large result cannot finance itself.
+- **It cannot say whether checks will hold.** With the whole estimate as their budget and first batches of 48, `remainders` still ran 353 checks, and the rarely filled columns 69. With half of it, a first batch of 12 and the
+  square of the share that has held, they run 29 and 33.
+- **It is too low on tiny tables with long candidates.** Without a term for their plans, `diagonal` went to the regions and took 3.3 s instead of 2.1.
+
+## Not built
+
+- **Interrupting a stalled pass to resume the witnesses** would bound the harm of an estimate that is too low. But it loses the running pivots, and wide sparse tables with large results have the longest pivots.
+- **A clock as the unit.** It would need no calibration, but the choices, and so the tests' counters, would vary with the load.
+
+## Results
+
+| Table | Release 0.4.0 | With the model |
+|---|---|---|
+| Rarely filled columns, 1 million x 100, `--max-lhs 2` | 52 s, on another day | 6.3 s |
+| Attributes of 100 categories, 100,000 x 503, `--max-lhs 2` | 50 s, on another day | 6.4 s |
+| charges, 2 million x 19 | 13.4 s | 5.5 s |
+| `remainders` | 7.4 s | 4.6 s |
+| adult | 1.28 s, 41 checks | 1.11 s, 4 checks |
+| `funnel` | 3.35 s, 3 checks | 3.61 s, 15 checks |
+| A planted warehouse table, 1 million rows | 5.1 s, 46 checks | 5.1 s, 46 checks |
