@@ -28,13 +28,22 @@ public final class Deadlines {
     long startNanos = nanoClock.getAsLong();
     // Unlike Duration.toNanos, this conversion saturates.
     long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    return runUntilDeadline(() -> timeoutNanos - (nanoClock.getAsLong() - startNanos), work);
+  }
+
+  /**
+   * As {@link #runWithin(Duration, Runnable)}, for a deadline that may move until it is reached.
+   *
+   * @param remainingNanosSupplier is polled on the calling thread
+   */
+  public static boolean runUntilDeadline(LongSupplier remainingNanosSupplier, Runnable work) {
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     Thread thread =
         Thread.ofVirtual().uncaughtExceptionHandler((_, e) -> failure.set(e)).start(work);
     boolean expired = false;
     boolean cancelled = false;
     while (thread.isAlive()) {
-      long remainingNanos = timeoutNanos - (nanoClock.getAsLong() - startNanos);
+      long remainingNanos = expired ? 0 : remainingNanosSupplier.getAsLong();
       expired = remainingNanos <= 0;
       if (expired || cancelled) {
         thread.interrupt();

@@ -42,9 +42,6 @@ import org.jspecify.annotations.Nullable;
  * memory are the levels finished one at a time.
  */
 final class LatticeSearch implements AutoCloseable {
-  /** Single levels get this time, but from a quarter to two thirds of the remaining time. */
-  private static final Duration SINGLE_LEVEL_TIME = Duration.ofSeconds(5);
-
   private final ClusterSession session;
   private final Shuffler shuffler;
   private final ProgressLog progressLog;
@@ -89,7 +86,7 @@ final class LatticeSearch implements AutoCloseable {
   private SearchPlanner.Work work = SearchPlanner.Work.NONE;
 
   /** An estimate for the current bounded pass, or -1. */
-  private double remainingBoundedPassSeconds = -1;
+  private volatile double remainingBoundedPassSeconds = -1;
 
   LatticeSearch(ClusterSession session, JobSpecification specification) {
     this.session = session;
@@ -271,6 +268,9 @@ final class LatticeSearch implements AutoCloseable {
   private void searchPasses(RowSample sample) {
     SearchState searchState = Objects.requireNonNull(state);
     RegionSearch regions = createRegionSearch(searchState, sample);
+    TimeoutPolicy timeout =
+        timeoutNanos == 0 ? null : new TimeoutPolicy(nanoClock, Math.max(0, getRemainingNanos()));
+    CostModel costs = new CostModel(session, searchState, sample, targetLevel);
     if (searchState.finished.equals(FinishedRegions.LEVEL_ONE) && targetLevel > 1) {
       session.statistics.startStep("Single checks", "a few checks may imply the whole result");
       if (new BasisSearch(
@@ -279,8 +279,8 @@ final class LatticeSearch implements AutoCloseable {
               session.stages,
               searchState,
               regions.getFingerprintValidator(),
-              new CostModel(session, searchState, sample, targetLevel))
-          .searchLattice(targetLevel)) {
+              costs)
+          .searchLattice(targetLevel, () -> timeout != null && timeout.isUnderReview())) {
         searchState.finished = searchState.finished.addLevel(targetLevel);
       }
     }
@@ -296,10 +296,10 @@ final class LatticeSearch implements AutoCloseable {
               ? planner.planBoundedPass(
                   nextLevel, "all levels do not fit the " + (allLevelsTooLarge ? "memory" : "time"))
               : planner.planPass(getCheckedLevel(), work);
-      if (timeoutNanos == 0 || pass.level() == planner.getLevelBound(nextLevel)) {
+      if (timeout == null || pass.level() == planner.getLevelBound(nextLevel)) {
         searchPass(pass, regions);
       } else {
-        runWithinTimeout(pass, regions);
+        runWithinTimeout(pass, regions, timeout, costs);
       }
       if (searchState.finished.level() >= pass.level()) {
         storeLevels(pass.level());
@@ -308,15 +308,17 @@ final class LatticeSearch implements AutoCloseable {
   }
 
   /** Runs a pass, but leaves the last of the time to single levels if it would end too late. */
-  private void runWithinTimeout(SearchPlanner.Pass pass, RegionSearch regions) {
-    long remainingNanos = Math.max(0, getRemainingNanos());
-    long reservedNanos =
-        Math.clamp(SINGLE_LEVEL_TIME.toNanos(), remainingNanos / 4, remainingNanos / 3 * 2);
-    Duration undisturbed = Duration.ofNanos(remainingNanos - reservedNanos);
-    if (!Deadlines.runWithin(nanoClock, undisturbed, () -> searchPass(pass, regions))) {
-      singleLevelsOnly =
-          remainingBoundedPassSeconds < 0
-              || remainingBoundedPassSeconds * 1e9 > getRemainingNanos();
+  private void runWithinTimeout(
+      SearchPlanner.Pass pass, RegionSearch regions, TimeoutPolicy timeout, CostModel costs) {
+    remainingBoundedPassSeconds =
+        pass.level() == targetLevel && mainProgress != null
+            ? mainProgress.estimateRemainingSeconds()
+            : -1;
+    // A bounded pass by list has no pivots, and so never has an estimate.
+    int pivotCount = pass.level() == PairRegion.UNLIMITED ? costs.countPivots() : 0;
+    LongSupplier deadline = timeout.createDeadline(() -> remainingBoundedPassSeconds, pivotCount);
+    if (!Deadlines.runUntilDeadline(deadline, () -> searchPass(pass, regions))) {
+      singleLevelsOnly = !timeout.fitsRemainingTime(remainingBoundedPassSeconds);
       if (!singleLevelsOnly) {
         searchPass(pass, regions);
       }
@@ -351,7 +353,6 @@ final class LatticeSearch implements AutoCloseable {
     int level = pass.level();
     session.statistics.addCount("bands", 1);
     deepestLevelBound = Math.max(deepestLevelBound, level);
-    remainingBoundedPassSeconds = -1;
     session.statistics.startStep(
         level == PairRegion.UNLIMITED ? "Regions of all levels" : "Candidates up to level " + level,
         pass.reason());

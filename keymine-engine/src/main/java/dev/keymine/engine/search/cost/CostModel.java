@@ -98,20 +98,30 @@ public final class CostModel {
     return nodeCount * state.cover.countSets() / SCANNED_SETS_PER_WORK;
   }
 
+  /** Returns the pivots that a search by regions would start with. */
+  public int countPivots() {
+    return updateEstimate().reducers.getPivots().size();
+  }
+
   /** Returns the estimate, or a lower bound of it that is at least {@code sufficientWork}. */
   private double estimateRegionWork(double sufficientWork) {
+    Estimate current = updateEstimate();
+    double shuffleWork = current.shuffleWork;
+    double reducerWork = current.reducers.estimateWork(sufficientWork - shuffleWork);
+    session.log.logDetail(() ->
+        "regions shuffle_work=%.3g reducer_work=%.3g sufficient_work=%.3g"
+            .formatted(shuffleWork, reducerWork, sufficientWork));
+    return shuffleWork + reducerWork;
+  }
+
+  private Estimate updateEstimate() {
     long coverVersion = state.cover.getVersion();
     if (estimate == null || estimate.coverVersion != coverVersion) {
       RegionCostEstimator reducers =
           new RegionCostEstimator(state, sample, session.rowCount, state.getOpenRegion(level));
       estimate = new Estimate(coverVersion, estimateShuffleWork(reducers.getPivots()), reducers);
     }
-    double shuffleWork = estimate.shuffleWork;
-    double reducerWork = estimate.reducers.estimateWork(sufficientWork - shuffleWork);
-    session.log.logDetail(() ->
-        "regions shuffle_work=%.3g reducer_work=%.3g sufficient_work=%.3g"
-            .formatted(shuffleWork, reducerWork, sufficientWork));
-    return shuffleWork + reducerWork;
+    return estimate;
   }
 
   /** Returns the work of one wide shuffle for each of {@code pivots}. */

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 
 /**
  * Searches all pivots at once with narrow shuffles, if the result is small. Probes complete the
@@ -84,20 +85,22 @@ public final class BasisSearch {
   /**
    * Returns true once all candidates of up to {@code level} columns hold, or false if wide shuffles
    * would cost less.
+   *
+   * @param isOverdue whether the job has no more time for steps that verify nothing
    */
-  public boolean searchLattice(int level) {
+  public boolean searchLattice(int level, BooleanSupplier isOverdue) {
     if (validator.inheritsCover()) {
       return checkCandidates(level);
     }
     MaximalWitnessSearch witnesses =
         new MaximalWitnessSearch(job, table, stages, state, prober.listIdentifiers(), costs, level);
     boolean startsLocally = witnesses.expectsClosePairs();
-    if (startsLocally && witnesses.addWitnesses() && checkCandidates(level)) {
+    if (startsLocally && witnesses.addWitnesses(isOverdue) && checkCandidates(level)) {
       return true;
     }
     prober.runDisjointProbes();
     return checkCandidates(level)
-        || (!startsLocally && witnesses.addWitnesses() && checkCandidates(level));
+        || (!startsLocally && witnesses.addWitnesses(isOverdue) && checkCandidates(level));
   }
 
   private boolean checkCandidates(int level) {

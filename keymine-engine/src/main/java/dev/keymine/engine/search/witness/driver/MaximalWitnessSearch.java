@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,8 +157,8 @@ public final class MaximalWitnessSearch {
     return rowBits < 2 * pairCountBits;
   }
 
-  /** Returns whether close pairs were found. */
-  public boolean addWitnesses() {
+  /** Returns whether close pairs were found. No round starts once {@code isOverdue}. */
+  public boolean addWitnesses(BooleanSupplier isOverdue) {
     if (columns.size()
         < (job.rowCount < MIN_LARGE_ROW_COUNT ? MIN_COLUMN_COUNT : MIN_LARGE_COLUMN_COUNT)) {
       return false;
@@ -171,7 +172,9 @@ public final class MaximalWitnessSearch {
     double workerRowCount = (double) job.rowCount / workerCount;
     queryWork *=
         Math.max(1, Math.min(workerRowCount, job.config.witnessRowCount()) / pilotRowCount);
-    for (int count = MIN_ROUND_QUERY_COUNT; !targets.isEmpty(); count *= ROUND_GROWTH) {
+    for (int count = MIN_ROUND_QUERY_COUNT;
+        !targets.isEmpty() && !isOverdue.getAsBoolean();
+        count *= ROUND_GROWTH) {
       count = Math.min(count, Math.max(MIN_ROUND_QUERY_COUNT, targets.size()));
       if (!budget.canSpend(count * queryWork)) {
         count = Math.min(count, (int) (budget.getRemainingWork() / queryWork));
