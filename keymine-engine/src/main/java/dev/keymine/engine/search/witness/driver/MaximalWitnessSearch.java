@@ -264,7 +264,9 @@ public final class MaximalWitnessSearch {
       closeCount += close[i] ? 1 : 0;
       // A longer LHS is no candidate of this job.
       if (close[i] && draws.get(i).query.lhs().size() <= level) {
-        budget.addYield(CLOSE_PAIR_YIELD_WORK / ++target.closeCount);
+        // A path has up to one plan for each column, and each scans at least one set for each.
+        double pathWork = (double) columns.size() * columns.size() * columns.words().length;
+        budget.addYield((CLOSE_PAIR_YIELD_WORK + pathWork) / ++target.closeCount);
       }
     }
     job.statistics.addCount("close_witnesses", closeCount);
