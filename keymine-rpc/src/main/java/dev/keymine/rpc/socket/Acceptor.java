@@ -2,13 +2,16 @@ package dev.keymine.rpc.socket;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts connections on an event loop, and authenticates each on a virtual thread. */
 final class Acceptor implements EventLoop.Handler {
@@ -69,22 +72,71 @@ final class Acceptor implements EventLoop.Handler {
   }
 
   private void startHandshake(SocketChannel channel) {
-    byte[] greeting = handshake.createGreeting();
-    try {
-      // The loop sends it, so that it shows this process alive however busy the carriers are. The
-      // send buffer of a new socket is empty, so the write cannot block.
-      channel.write(ByteBuffer.wrap(greeting));
-    } catch (IOException e) {
-      EventLoop.closeChannel(channel);
-      return;
-    }
-    Thread.startVirtualThread(() -> finishHandshake(channel, greeting));
+    GreetedClient client = new GreetedClient(channel);
     handshakeCount.incrementAndGet();
+    loop.addHandler(client);
+    try {
+      // The send buffer of a new socket is empty, so the write cannot block.
+      channel.write(ByteBuffer.wrap(client.greeting));
+      client.roleKey = loop.registerChannel(channel, SelectionKey.OP_READ, client);
+    } catch (IOException e) {
+      client.close(e);
+    }
   }
 
-  private void finishHandshake(SocketChannel channel, byte[] greeting) {
+  /**
+   * A connection until its first byte. The loop sends the greeting and answers a probe, so that
+   * both show this process alive however busy the carriers are.
+   */
+  private final class GreetedClient implements EventLoop.Handler {
+    final SocketChannel channel;
+    final byte[] greeting = handshake.createGreeting();
+    @Nullable SelectionKey roleKey;
+    int tickCount;
+
+    GreetedClient(SocketChannel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public void handleEvents(int readyOperations) throws IOException {
+      loop.requireNotSuspended();
+      ByteBuffer role = ByteBuffer.allocate(1);
+      int length = channel.read(role);
+      if (length < 0) {
+        throw new EOFException("The client closed the connection");
+      }
+      if (role.get(0) == Handshake.PROBE) {
+        channel.write(role.flip());
+        throw new EOFException("The client only probed this node");
+      }
+      if (length > 0) {
+        Objects.requireNonNull(roleKey).cancel();
+        channel.configureBlocking(true);
+        Thread.startVirtualThread(() -> finishHandshake(channel, greeting, role.array()));
+        loop.removeHandler(this);
+      }
+    }
+
+    @Override
+    public void handleTick() throws IOException {
+      if (++tickCount
+          > FailureDetector.MAX_STALLED_TIMEOUTS * EventLoop.TICKS_PER_SILENCE_TIMEOUT) {
+        throw new SocketTimeoutException("The client sent no role");
+      }
+    }
+
+    @Override
+    public void close(Throwable cause) {
+      loop.removeHandler(this);
+      EventLoop.closeChannel(channel);
+      handshakeCount.decrementAndGet();
+    }
+  }
+
+  private void finishHandshake(SocketChannel channel, byte[] greeting, byte[] role) {
     try {
-      Handshake.Peer peer = handshake.acceptChannel(channel, greeting);
+      Handshake.Peer peer = handshake.acceptChannel(channel, greeting, role);
       connectionFactory.apply(peer).attachChannel(channel, peer.session());
     } catch (IOException | RuntimeException | Error e) {
       if (!(e instanceof EOFException) && mayLogRefusal.getAndSet(false)) {

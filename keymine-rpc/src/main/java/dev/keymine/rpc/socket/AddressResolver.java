@@ -8,4 +8,9 @@ import org.jspecify.annotations.Nullable;
 public interface AddressResolver {
   /** Returns null for an unknown node. A host name in the result is looked up again. */
   @Nullable InetSocketAddress resolveAddress(String nodeId);
+
+  /** Returns whether the cluster's leader currently hears the node. It must not block. */
+  default boolean isReportedAlive(String nodeId) {
+    return false;
+  }
 }

@@ -2,6 +2,7 @@ package dev.keymine.rpc.socket;
 
 import dev.keymine.rpc.codec.EncodedMessage;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,20 +28,27 @@ final class ClientConnection extends Connection {
   private int idleTicks;
   private final FailureDetector detector;
 
-  /** Blocks, and returns whether the peer answers. Null until its address is resolved. */
-  private volatile @Nullable BooleanSupplier probe;
+  /** Null until it is resolved. */
+  private volatile @Nullable InetSocketAddress peerAddress;
 
   ClientConnection(
-      EventLoop loop, TransportConfig config, Consumer<ClientConnection> closeListener) {
+      EventLoop loop,
+      TransportConfig config,
+      BooleanSupplier isReportedAlive,
+      Consumer<ClientConnection> closeListener) {
     super(loop);
     this.config = config;
     this.closeListener = closeListener;
-    detector = new FailureDetector(config.silenceTimeout(), this::startProbe);
+    detector =
+        new FailureDetector(
+            config.silenceTimeout(),
+            this::startProbe,
+            () -> loop.isLoaded() && isReportedAlive.getAsBoolean());
   }
 
   /** Starts the silence timeout, which also covers the handshake. Any thread may call this. */
-  void setProbe(BooleanSupplier peerProbe) {
-    probe = peerProbe;
+  void setPeerAddress(InetSocketAddress address) {
+    peerAddress = address;
   }
 
   /** Any thread may call this. */
@@ -103,7 +111,7 @@ final class ClientConnection extends Connection {
       }
       return false;
     }
-    if (probe != null) {
+    if (peerAddress != null) {
       detector.countTick();
     }
     return true;
@@ -119,11 +127,13 @@ final class ClientConnection extends Connection {
   }
 
   private void startProbe() {
-    Thread.startVirtualThread(() -> {
-      if (Objects.requireNonNull(probe).getAsBoolean()) {
-        getLoop().submitTask(detector::recordAnswer);
-      }
-    });
+    var _ =
+        Probe.startProbe(getLoop(), Objects.requireNonNull(peerAddress))
+            .thenAccept(answered -> {
+              if (answered) {
+                detector.recordAnswer();
+              }
+            });
   }
 
   private @Nullable Call removeCall(long callId) {

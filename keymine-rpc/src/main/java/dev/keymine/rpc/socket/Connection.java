@@ -151,6 +151,7 @@ abstract class Connection implements EventLoop.Handler, FrameDecoder.Listener {
       if (length > 0) {
         readSinceTick = true;
         recentBytes += length;
+        loop.receivedBytes.add(length);
         decoder.readFrames(
             tls == null ? bytes.flip() : tls.decryptBytes(bytes.flip(), buffers), this);
       }
@@ -175,7 +176,9 @@ abstract class Connection implements EventLoop.Handler, FrameDecoder.Listener {
       }
       unwritten.bytes().flip();
     }
-    recentBytes += channel.write(unwritten.bytes());
+    int length = channel.write(unwritten.bytes());
+    recentBytes += length;
+    loop.sentBytes.add(length);
     wroteSinceTick = true;
     if (!unwritten.bytes().hasRemaining()) {
       releaseUnwritten();

@@ -85,6 +85,7 @@ final class ConnectionPool {
         new ClientConnection(
             loop,
             config,
+            () -> resolver.isReportedAlive(call.nodeId()),
             closed -> {
               // Ends a handshake that is still in progress.
               Thread.startVirtualThread(() -> opener.join().interrupt());
@@ -120,7 +121,7 @@ final class ConnectionPool {
       }
       InetSocketAddress resolved =
           new InetSocketAddress(address.getHostString(), address.getPort());
-      connection.setProbe(() -> handshake.probeNode(resolved));
+      connection.setPeerAddress(resolved);
       channel = SocketChannel.open();
       TlsSession session =
           handshake.connectChannel(channel, nodeId, resolved, connection::recordGreeting);

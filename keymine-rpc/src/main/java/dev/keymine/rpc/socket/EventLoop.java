@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A platform thread that does all I/O of its connections and never runs a handler. Heartbeats
@@ -21,6 +22,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class EventLoop implements AutoCloseable {
   /** The silence timeout, in ticks. Counting ticks ignores the time that this process is paused. */
   static final int TICKS_PER_SILENCE_TIMEOUT = 10;
+
+  /** A loop that moves this much in one tick may be filling a link. */
+  private static final int LOADED_BYTES_PER_TICK = 256 << 10;
 
   /** A channel's state. Its methods run on the loop's thread, and a failure closes it. */
   interface Handler {
@@ -39,7 +43,12 @@ final class EventLoop implements AutoCloseable {
   private volatile boolean stopped;
   private volatile boolean suspended;
 
+  final LongAdder sentBytes = new LongAdder();
+  final LongAdder receivedBytes = new LongAdder();
+
   // Used only by the loop's thread.
+  private long bytesAtLastTick;
+  private int remainingLoadedTicks;
   private final IoBuffers buffers = new IoBuffers();
   private final Set<Handler> handlers = new HashSet<>();
   private final Set<Handler> pendingWriters = new LinkedHashSet<>();
@@ -68,6 +77,11 @@ final class EventLoop implements AutoCloseable {
     return suspended;
   }
 
+  /** Returns whether this loop has moved bulk data within the longest silence that is tolerated. */
+  boolean isLoaded() {
+    return remainingLoadedTicks > 0;
+  }
+
   void requireNotSuspended() throws IOException {
     if (suspended) {
       throw new IOException("The transport of this node is suspended");
@@ -84,6 +98,11 @@ final class EventLoop implements AutoCloseable {
 
   SelectionKey registerChannel(SelectableChannel channel, int operations, Handler handler)
       throws IOException {
+    SelectionKey previous = channel.keyFor(selector);
+    if (previous != null && !previous.isValid()) {
+      // The key that the acceptor has cancelled stays registered until the next selection.
+      selector.selectNow();
+    }
     return channel.configureBlocking(false).register(selector, operations, handler);
   }
 
@@ -170,6 +189,12 @@ final class EventLoop implements AutoCloseable {
   }
 
   private void processTick() {
+    long bytes = sentBytes.sum() + receivedBytes.sum();
+    remainingLoadedTicks =
+        bytes - bytesAtLastTick >= LOADED_BYTES_PER_TICK
+            ? FailureDetector.EXTENDED_TIMEOUT_TICKS
+            : Math.max(0, remainingLoadedTicks - 1);
+    bytesAtLastTick = bytes;
     for (Handler handler : List.copyOf(handlers)) {
       try {
         handler.handleTick();

@@ -2,12 +2,15 @@ package dev.keymine.rpc.socket;
 
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when the peer of a connection with outstanding requests has failed. On a congested link,
  * TCP's retransmission backoff can stall one connection for longer than any useful timeout. A
  * silent peer is therefore probed on new connections, which have no backoff, and has failed only if
- * it answers none of them. Only the event loop's thread uses this.
+ * it answers none of them. A full link can lose all probes too, so under load the leader decides: a
+ * peer that it still hears gets the time of an answered probe. Only the event loop's thread uses
+ * this.
  */
 final class FailureDetector {
   /** The silence timeouts that a greeting or an answered probe grants. */
@@ -18,11 +21,14 @@ final class FailureDetector {
 
   private static final int TIMEOUT_TICKS = EventLoop.TICKS_PER_SILENCE_TIMEOUT;
 
+  static final int EXTENDED_TIMEOUT_TICKS = TIMEOUTS_AFTER_ANSWER * TIMEOUT_TICKS;
+
   /** A heartbeat is sent within two ticks, and answered within two more. */
   private static final int FIRST_PROBE_TICK = 4;
 
   private final Duration silenceTimeout;
   private final Runnable startProbe;
+  private final BooleanSupplier isCongested;
 
   // Both carry over from call to call, so that calls with short timeouts also detect a dead peer.
   private int silentTicks;
@@ -30,7 +36,9 @@ final class FailureDetector {
 
   private boolean established;
 
-  FailureDetector(Duration silenceTimeout, Runnable startProbe) {
+  /** {@code isCongested} returns whether this node is under load, and the leader hears the peer. */
+  FailureDetector(Duration silenceTimeout, Runnable startProbe, BooleanSupplier isCongested) {
+    this.isCongested = isCongested;
     this.silenceTimeout = silenceTimeout;
     this.startProbe = startProbe;
   }
@@ -44,19 +52,20 @@ final class FailureDetector {
 
   /** After its greeting the peer is known to run, and may be busy with hundreds of handshakes. */
   void recordGreeting() {
-    remainingTicks = TIMEOUTS_AFTER_ANSWER * TIMEOUT_TICKS;
+    remainingTicks = EXTENDED_TIMEOUT_TICKS;
   }
 
   /** Records that the peer has answered a probe. */
   void recordAnswer() {
     if (silentTicks >= FIRST_PROBE_TICK) {
-      remainingTicks = TIMEOUTS_AFTER_ANSWER * TIMEOUT_TICKS;
+      remainingTicks = EXTENDED_TIMEOUT_TICKS;
     }
   }
 
   /** Counts a tick with outstanding requests, and throws once the peer has failed. */
   void countTick() throws SocketTimeoutException {
-    if (remainingTicks-- <= 0) {
+    if (remainingTicks-- <= 0
+        && (silentTicks >= EXTENDED_TIMEOUT_TICKS || !isCongested.getAsBoolean())) {
       throw createFailure("and the probes failed or timed out");
     }
     if (silentTicks >= MAX_STALLED_TIMEOUTS * TIMEOUT_TICKS) {

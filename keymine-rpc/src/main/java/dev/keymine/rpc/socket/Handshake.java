@@ -5,7 +5,6 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.rpc.security.NodeIdentity;
 import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class Handshake {
   private static final int MAGIC = 0x4b4d494e;
   private static final int NONCE_BYTES = 16;
-  private static final int GREETING_BYTES = Integer.BYTES + 2 + NONCE_BYTES;
+  static final int GREETING_BYTES = Integer.BYTES + 2 + NONCE_BYTES;
   private static final int MAC_BYTES = 32;
   private static final byte[] CLIENT_LABEL = "client".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] SERVER_LABEL = "server".getBytes(StandardCharsets.US_ASCII);
@@ -53,7 +52,6 @@ final class Handshake {
   private final SecureRandom random = new SecureRandom();
   private final TransportConfig config;
   private final NodeCredentials credentials;
-  private final int probeTimeoutMillis;
 
   /** The client's {@link FailureDetector} ends a handshake with a failed peer much earlier. */
   private final int timeoutMillis;
@@ -80,8 +78,8 @@ final class Handshake {
     this.workerPermits = workerPermits;
     this.config = config;
     this.credentials = credentials;
-    probeTimeoutMillis = Math.toIntExact(config.silenceTimeout().toMillis());
-    timeoutMillis = FailureDetector.MAX_STALLED_TIMEOUTS * probeTimeoutMillis;
+    timeoutMillis =
+        FailureDetector.MAX_STALLED_TIMEOUTS * Math.toIntExact(config.silenceTimeout().toMillis());
   }
 
   byte[] createGreeting() {
@@ -129,32 +127,12 @@ final class Handshake {
     return session;
   }
 
-  /** Returns whether a node at {@code address} both receives and sends on a new connection. */
-  boolean probeNode(InetSocketAddress address) {
-    try (SocketChannel channel = SocketChannel.open()) {
-      Socket socket = channel.socket();
-      socket.connect(address, probeTimeoutMillis);
-      socket.setSoTimeout(probeTimeoutMillis);
-      socket.getOutputStream().write(PROBE);
-      return readBytes(new DataInputStream(socket.getInputStream()), GREETING_BYTES + 1)[
-              GREETING_BYTES]
-          == PROBE;
-    } catch (IOException e) {
-      return false;
-    }
-  }
-
-  /** Authenticates a client that has been sent {@code greeting}. */
-  Peer acceptChannel(SocketChannel channel, byte[] greeting) throws IOException {
+  /** Authenticates a client that has been sent {@code greeting}, and has claimed a role. */
+  Peer acceptChannel(SocketChannel channel, byte[] greeting, byte[] role) throws IOException {
     Socket socket = channel.socket();
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(timeoutMillis);
     DataInputStream input = new DataInputStream(socket.getInputStream());
-    byte[] role = readBytes(input, 1);
-    if (role[0] == PROBE) {
-      socket.getOutputStream().write(PROBE);
-      throw new EOFException("The client only probed this node");
-    }
     boolean isCoordinator = role[0] == 1;
     if (!credentials.usesTls()) {
       challengeClient(socket, input, greeting, role);

@@ -89,6 +89,14 @@ public final class SocketTransport implements Transport, AutoCloseable {
     return localAddress;
   }
 
+  public long countSentBytes() {
+    return loops.stream().mapToLong(loop -> loop.sentBytes.sum()).sum();
+  }
+
+  public long countReceivedBytes() {
+    return loops.stream().mapToLong(loop -> loop.receivedBytes.sum()).sum();
+  }
+
   @Override
   @SuppressWarnings("unchecked") // The codec decodes the reply type that the request declares.
   public <R> CompletableFuture<R> send(String targetNodeId, Request<R> request) {

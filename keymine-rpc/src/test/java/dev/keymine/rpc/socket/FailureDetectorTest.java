@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class FailureDetectorTest {
   private final AtomicInteger probeCount = new AtomicInteger();
   private final FailureDetector detector =
-      new FailureDetector(Duration.ofSeconds(5), probeCount::incrementAndGet);
+      new FailureDetector(Duration.ofSeconds(5), probeCount::incrementAndGet, () -> false);
 
   @Test
   void doesNotProbeAPeerThatAnswersHeartbeats() throws IOException {

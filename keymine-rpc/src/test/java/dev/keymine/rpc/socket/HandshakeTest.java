@@ -80,7 +80,7 @@ class HandshakeTest {
           client.connect(listener.getLocalAddress());
           SocketChannel accepted = listener.accept();
           channels.addAll(List.of(client, accepted));
-          var _ = executor.submit(() -> server.acceptChannel(accepted, server.createGreeting()));
+          var _ = executor.submit(() -> acceptClient(server, accepted, server.createGreeting()));
           // The client claims the coordinator role, and sends only its first TLS message.
           client.socket().getOutputStream().write(1);
           TlsSession session = new TlsSession(credentials, true);
@@ -115,7 +115,7 @@ class HandshakeTest {
         SocketChannel accepted = listener.accept();
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Future<Handshake.Peer> peer =
-          executor.submit(() -> server.acceptChannel(accepted, server.createGreeting()));
+          executor.submit(() -> acceptClient(server, accepted, server.createGreeting()));
       Socket socket = client.socket();
       socket.getOutputStream().write(1);
       new TlsSession(worker, true)
@@ -125,6 +125,11 @@ class HandshakeTest {
               new Semaphore(1));
       assertThatThrownBy(peer::get).hasMessageContaining("has the role worker");
     }
+  }
+
+  private static Handshake.Peer acceptClient(
+      Handshake server, SocketChannel channel, byte[] greeting) throws IOException {
+    return server.acceptChannel(channel, greeting, channel.socket().getInputStream().readNBytes(1));
   }
 
   private static NodeCredentials issueCredentials(
@@ -148,7 +153,7 @@ class HandshakeTest {
       try (channel) {
         byte[] greeting = server.createGreeting();
         channel.write(ByteBuffer.wrap(greeting));
-        return server.acceptChannel(channel, greeting);
+        return acceptClient(server, channel, greeting);
       }
     });
   }

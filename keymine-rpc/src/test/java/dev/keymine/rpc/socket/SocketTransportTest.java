@@ -48,6 +48,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -69,6 +70,8 @@ final class SocketTransportTest {
   private final AtomicInteger handledCount = new AtomicInteger();
   private final AtomicInteger interruptedCount = new AtomicInteger();
   private final CompletableFuture<Acknowledgement> release = new CompletableFuture<>();
+
+  private volatile boolean reportsAlive;
 
   record Echo(TestTag tag, long[] values) implements Request<long[]> {}
 
@@ -270,13 +273,47 @@ final class SocketTransportTest {
   /** The server is gone, and a node of another cluster answers new connections to its address. */
   @Test
   @ExpectedFailure(bug = "K38", message = "the probe is answered")
-  void ignoresProbeAnswerOfAnotherCluster() {
+  void ignoresProbeAnswerOfAnotherCluster() throws IOException {
     InetSocketAddress address = startNode("server", foreignCredentials, true).getLocalAddress();
-    Handshake client =
-        new Handshake(
-            new TransportConfig("client", ANY_PORT),
-            loadCredentials(new NodeIdentity("client", false), credentials, true));
-    assertThat(client.probeNode(address)).as("the probe is answered").isFalse();
+    assertThat(Futures.await(probeNode(address))).as("the probe is answered").isFalse();
+  }
+
+  @Test
+  void keepsAConnectionThatStallsWhileAllCarriersAreBusy() throws Exception {
+    TcpProxy proxy = startProxiedServer(false);
+    SocketTransport client = startNode("client");
+    client.call("server", new Echo(SMALL_JOB, new long[0]));
+    proxy.downstream.nextStall.set(SILENCE_TIMEOUT.multipliedBy(2));
+    CompletableFuture<?> blocked = client.send("server", createBlock(SMALL_JOB, 1));
+    for (int i = 0; i < 2 * Runtime.getRuntime().availableProcessors(); i++) {
+      Thread.startVirtualThread(() -> router.handle(new Spin()));
+    }
+    Thread.sleep(SILENCE_TIMEOUT.multipliedBy(2));
+    release.complete(Acknowledgement.INSTANCE);
+    assertThat(Futures.await(blocked)).isEqualTo(Acknowledgement.INSTANCE);
+  }
+
+  /** No byte passes in either direction, so every probe is lost too. */
+  @ParameterizedTest
+  @CsvSource({"true, true, 4000", "true, false, 1000", "false, true, 1000"})
+  void waitsLongerOnlyUnderLoadForAPeerThatTheLeaderHears(
+      boolean isLoaded, boolean isReportedAlive, int expectedMillis) throws IOException {
+    TcpProxy proxy = startProxiedServer(false);
+    reportsAlive = isReportedAlive;
+    SocketTransport client = startNode("client");
+    client.call("server", new Echo(SMALL_JOB, new long[isLoaded ? 4 << 20 : 0]));
+    proxy.upstream.discards = true;
+    assertFailure(
+        client.send("server", new Echo(SMALL_JOB, new long[0])),
+        ErrorCode.UNAVAILABLE,
+        "No data for " + expectedMillis + " ms");
+  }
+
+  private CompletableFuture<Boolean> probeNode(InetSocketAddress address) throws IOException {
+    EventLoop loop = new EventLoop("probe", SILENCE_TIMEOUT);
+    resources.push(loop);
+    return CompletableFuture.supplyAsync(() -> Probe.startProbe(loop, address), loop::submitTask)
+        .thenCompose(answered -> answered);
   }
 
   @Test
@@ -518,7 +555,21 @@ final class SocketTransportTest {
     TransportConfig config =
         new TransportConfig(nodeId, ANY_PORT, SILENCE_TIMEOUT, Duration.ofSeconds(2));
     SocketTransport transport =
-        SocketTransport.start(config, loadCredentials(node, cluster, tls), router, addresses::get);
+        SocketTransport.start(
+            config,
+            loadCredentials(node, cluster, tls),
+            router,
+            new AddressResolver() {
+              @Override
+              public InetSocketAddress resolveAddress(String peerId) {
+                return addresses.get(peerId);
+              }
+
+              @Override
+              public boolean isReportedAlive(String peerId) {
+                return reportsAlive;
+              }
+            });
     resources.push(transport);
     addresses.put(nodeId, transport.getLocalAddress());
     return transport;
