@@ -128,6 +128,11 @@ public final class WorkerEngine implements AutoCloseable {
     return encodings.listSegments();
   }
 
+  /** Returns the number of jobs that use this worker. */
+  public int countActiveJobs() {
+    return context.jobs().countActiveJobs(JOB_LEASE);
+  }
+
   public WorkerCapacity getCapacity() {
     return new WorkerCapacity(
         context.config().workerId(),

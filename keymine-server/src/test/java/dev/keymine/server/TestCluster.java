@@ -167,6 +167,10 @@ public final class TestCluster implements AutoCloseable {
                 .nodeAddress());
   }
 
+  public WorkerNode getWorker(String id) {
+    return workers.get(id);
+  }
+
   public void stopWorker(String id) {
     workers.remove(id).close();
   }

@@ -155,10 +155,14 @@ class MachineLossTest {
       return outcome;
     }
 
-    /** Asks the live workers themselves, since the driver's counter may predate a loss. */
     void waitUntilRedundant(Snapshot snapshot, long rowCount) {
+      waitUntilRedundant(snapshot, rowCount, 1);
+    }
+
+    /** Asks the live workers themselves, since the driver's counter may predate a loss. */
+    void waitUntilRedundant(Snapshot snapshot, long rowCount, int lossCount) {
       waitUntil(
-          rowCount + " rows are on two workers",
+          rowCount + " rows are on over " + lossCount + " workers",
           () -> {
             String encodingId = encodingIds.get(snapshot.id());
             return encodingId != null
@@ -175,7 +179,7 @@ class MachineLossTest {
                                                 .call(
                                                     id,
                                                     new SegmentProtocol.ListSplits(encodingId)))))
-                        .countRedundantRows()
+                        .countRedundantRows(lossCount)
                     == rowCount;
           });
     }
@@ -203,9 +207,7 @@ class MachineLossTest {
     try (Scenario scenario = new Scenario(root, 32)) {
       Snapshot snapshot = scenario.createSnapshot(large, fileCopyCount);
       CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
-      waitUntil(
-          "all segments are copied",
-          () -> scenario.cluster.getCounter("copied_segments") >= 32 * 16);
+      scenario.waitUntilRedundant(snapshot, snapshot.countRows(), 2);
 
       scenario.destroyWorker(VICTIM_ID);
       scenario.resumeSearch();
@@ -221,6 +223,20 @@ class MachineLossTest {
                   .max())
           .hasValue(64 + 64 / 16);
       scenario.cluster.assertNothingLeaked(snapshot);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4})
+  void completesAfterTwoLossesAtOnce(int otherVictimIndex) throws IOException {
+    try (Scenario scenario = new Scenario(root, 5)) {
+      Snapshot snapshot = scenario.createSnapshot(table, 1);
+      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
+      scenario.waitUntilRedundant(snapshot, snapshot.countRows(), 2);
+      scenario.destroyWorker(VICTIM_ID);
+      scenario.destroyWorker(getWorkerId(otherVictimIndex));
+      scenario.resumeSearch();
+      assertThat(assertExact(job, table)).doesNotContainKey("encodings_replaced");
     }
   }
 

@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,8 @@ import picocli.CommandLine.Option;
       "    --data-root /data"
     })
 public final class WorkerCommand extends NodeCommand {
+  private static final String MONITORING_URL_FILE = "monitoring.url";
+
   /** What an idle worker and its messages need of the heap. */
   private static final long BASE_HEAP_BYTES = 16L << 20;
 
@@ -99,8 +103,32 @@ public final class WorkerCommand extends NodeCommand {
       paramLabel = "DURATION",
       converter = DurationConverter.class,
       description =
-          "How long after its encoding a job that this worker drives copies its encoded shards to other workers. Default: 1m.")
+          "How long after its start a job that this worker drives copies its encoded shards to other workers. Default: 10s.")
   Duration copyDelay = EngineConfig.DEFAULT_COPY_DELAY;
+
+  @Option(
+      names = "--grace-period",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "How long this worker may take after SIGTERM to hand over its drivers and its only copies of rows. Default: 30s.")
+  Duration gracePeriod = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--monitoring-bind",
+      paramLabel = "ADDRESS",
+      description =
+          "The interface for /health, /ready and /metrics, which use plain HTTP and no token. Default: loopback.")
+  InetAddress monitoringAddress = InetAddress.getLoopbackAddress();
+
+  @Option(
+      names = "--monitoring-port",
+      paramLabel = "PORT",
+      description =
+          "Their port. Default: any free port. The URL is written to "
+              + MONITORING_URL_FILE
+              + " in the state directory.")
+  int monitoringPort;
 
   @Option(
       names = "--no-warm-up",
@@ -124,8 +152,8 @@ public final class WorkerCommand extends NodeCommand {
             .formatted(
                 poolBytes >> 20, MIN_POOL_BYTES >> 20, BASE_HEAP_BYTES >> 20, heapBytes >> 20));
     OptionChecks.require(threadCount > 0, "--threads must be positive: " + threadCount);
-    OptionChecks.require(
-        port >= 0 && port <= Character.MAX_VALUE, "--port must be 0 to 65535: " + port);
+    checkPort("--port", port);
+    checkPort("--monitoring-port", monitoringPort);
     OptionChecks.require(
         Files.isDirectory(dataRoot), "--data-root " + dataRoot + " is not a directory");
     Path cacheDirectory = Files.createDirectories(stateDirectory.resolve("cache"));
@@ -155,10 +183,12 @@ public final class WorkerCommand extends NodeCommand {
                 addresses,
                 WorkerConfig.computeDriverMemoryBytes(heapBytes, poolBytes)),
             credentials);
-    // The workers of a cluster that ends with its owner share one disk, so none could take over.
+    // The workers of a cluster that ends with its owner share one disk, and nobody watches them.
     if (ownerPid == null) {
       node.monitorDisk(WorkerNode.DISK_TIMEOUT);
+      serveMonitoring(node);
     }
+    TerminationSignal.runBeforeExit(() -> node.handOver(gracePeriod));
     // A cluster that ends with its owner runs one job at once, so it has no idle time to use.
     if (poolBytes >= MIN_WARM_UP_POOL_BYTES && ownerPid == null && !skipWarmUp) {
       node.keepPeersConnected();
@@ -168,6 +198,27 @@ public final class WorkerCommand extends NodeCommand {
               ::runJobs);
     }
     return new RunningNode(node.getAddress(), node::close, node::awaitTermination);
+  }
+
+  private static void checkPort(String optionName, int number) {
+    OptionChecks.require(
+        number >= 0 && number <= Character.MAX_VALUE,
+        optionName + " must be 0 to 65535: " + number);
+  }
+
+  private void serveMonitoring(WorkerNode node) {
+    try {
+      int boundPort =
+          node.serveMonitoring(new InetSocketAddress(monitoringAddress, monitoringPort));
+      String url =
+          new URI("http", null, monitoringAddress.getHostAddress(), boundPort, null, null, null)
+              .toString();
+      Files.writeString(stateDirectory.resolve(MONITORING_URL_FILE), url + "\n");
+      getEnvironment().printMessage(nodeId + " serves /health, /ready and /metrics at " + url);
+    } catch (IOException | URISyntaxException | RuntimeException e) {
+      node.close();
+      throw KeymineException.from(e);
+    }
   }
 
   /** Returns the default of {@code --memory}. */

@@ -1,9 +1,9 @@
 package dev.keymine.engine.driver;
 
-import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.SplitPlacement;
 import dev.keymine.engine.cluster.WorkerRegistry;
+import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.SplitIds;
 import dev.keymine.engine.encoding.copy.CopyPlanner;
 import dev.keymine.engine.encoding.copy.SplitInventory;
@@ -11,47 +11,49 @@ import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopiedEncoding;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopySegment;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.rpc.Transport;
-import dev.keymine.storage.spi.Shard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
- * Keeps a copy of each segment of a long job's table on a second worker, and moves the rows of slow
- * senders to those copies. Each round starts from what the workers have, so a new driver needs no
- * state.
+ * Keeps each segment of a long job's table on three workers, and moves the rows of slow and
+ * draining senders to those copies. Of a short job, it copies only the rows of draining workers.
+ * Each round starts from what the workers have, so a new driver needs no state.
  */
 final class SegmentCopier {
+  /** Between rounds while neither the workers nor the copies change. */
   private static final Duration MAX_ROUND_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(20);
 
-  /** With two, a source packs one chunk while a target writes another. */
-  private static final int COPIES_PER_SOURCE = 2;
+  private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(20);
+  private static final Duration MEMBERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** A round that follows the end of a copy comes this many times sooner. */
+  private static final int PROGRESS_SPEEDUP = 10;
 
   private static final int MAX_BACKOFF_EXPONENT = 6;
 
-  private record RouteBackoff(int count, long retryRoundIndex) {}
+  private record RouteBackoff(int count, long retryNanos) {}
 
   private final JobContext job;
   private final WorkerRegistry workers;
   private final Transport transport;
   private final SplitPlacement placement;
   private final TableCopies copies;
-
-  private final Set<String> busySourceIds = ConcurrentHashMap.newKeySet();
+  private final long roundIntervalNanos;
   private final Map<CopyPlanner.Route, RouteBackoff> backoffs = new ConcurrentHashMap<>();
-  private final AtomicLong roundIndex = new AtomicLong();
-  private long redundantRowCount;
+  private final Map<String, Long> reportedCounts = new HashMap<>();
   private Map<String, Long> slowRowCounts = Map.of();
+
+  /** The workers that may receive copies, as of the latest round. */
+  private volatile Set<String> targetIds = Set.of();
 
   SegmentCopier(
       JobContext job,
@@ -64,60 +66,98 @@ final class SegmentCopier {
     this.transport = transport;
     this.placement = placement;
     this.copies = copies;
+    roundIntervalNanos =
+        Math.clamp(
+            job.engineConfig.copyDelay().toNanos() / 2,
+            MIN_ROUND_INTERVAL.toNanos(),
+            MAX_ROUND_INTERVAL.toNanos());
   }
 
   /** Runs until the thread is interrupted, which also cancels the copies in progress. */
   void runRounds() throws InterruptedException {
-    long intervalMillis =
-        Math.clamp(
-            job.engineConfig.copyDelay().toMillis() / 4,
-            MIN_ROUND_INTERVAL.toMillis(),
-            MAX_ROUND_INTERVAL.toMillis());
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
-        while (true) {
-          try {
-            runRound(executor);
-          } catch (KeymineException e) {
-            job.log.logDetail(() -> "cannot list the copies: " + e.getMessage());
-          }
-          roundIndex.incrementAndGet();
-          Thread.sleep(intervalMillis);
-        }
+        followChanges(new CopyQueue(executor, this::copySegment));
       } finally {
         executor.shutdownNow();
       }
     }
   }
 
-  private void runRound(ExecutorService executor) {
-    // The inventory may lack what these sources finish while it is collected.
-    Set<String> busyIds = Set.copyOf(busySourceIds);
-    TableCopies.Location basis = copies.getLocation();
-    CopiedEncoding encoding = new CopiedEncoding(basis.encoding().id(), basis.encoding().columns());
-    workers.pingUnresponsiveWorkers();
-    SplitInventory inventory = copies.collectInventory(encoding.id());
-    placement.rebalanceSenders(basis.placementVersion(), inventory);
-    reportRedundancy(inventory.countRedundantRows());
-    reportSlowWorkers(inventory);
-    new CopyPlanner(inventory)
-        .planCopies(this::isUsable, createPreference()).stream()
-            .collect(Collectors.groupingBy(copy -> copy.route().sourceId()))
-            .forEach((sourceId, planned) -> {
-              if (!busyIds.contains(sourceId)) {
-                busySourceIds.add(sourceId);
-                executor.execute(() -> copyFromSource(sourceId, encoding, planned));
-              }
-            });
+  /** Runs a round at once when the workers change, and otherwise at an interval. */
+  private void followChanges(CopyQueue queue) throws InterruptedException {
+    List<WorkerCapacity> knownWorkers = List.of();
+    long knownEndedCount = 0;
+    long roundEndNanos = System.nanoTime();
+    while (true) {
+      List<WorkerCapacity> reachable = workers.listReachableWorkers();
+      long endedCount = queue.getEndedCount();
+      long intervalNanos =
+          roundIntervalNanos / (endedCount == knownEndedCount ? 1 : PROGRESS_SPEEDUP);
+      boolean isLongJob = copies.isLongJob();
+      if (!isLongJob && reachable.stream().noneMatch(WorkerCapacity::draining)) {
+        knownWorkers = List.of();
+        job.listener.reportReleasedWorkers(Set.of());
+      } else if (!reachable.equals(knownWorkers)
+          || System.nanoTime() - roundEndNanos >= intervalNanos) {
+        knownWorkers = reachable;
+        knownEndedCount = endedCount;
+        try {
+          runRound(queue, isLongJob);
+        } catch (KeymineException e) {
+          job.log.logDetail(() -> "cannot list the copies: " + e.getMessage());
+        }
+        roundEndNanos = System.nanoTime();
+      }
+      Thread.sleep(
+          Duration.ofNanos(Math.min(roundIntervalNanos, MEMBERSHIP_POLL_INTERVAL.toNanos())));
+    }
   }
 
-  private void reportRedundancy(long rowCount) {
-    if (rowCount != redundantRowCount) {
-      job.log.logMessage("has redundant copies of %d of %d rows".formatted(rowCount, job.rowCount));
-      job.statistics.addCount("redundant_rows", rowCount - redundantRowCount);
-      redundantRowCount = rowCount;
+  private void runRound(CopyQueue queue, boolean isLongJob) {
+    // The inventory may lack the copies that end while it is collected.
+    List<CopyPlanner.Copy> pendingCopies = queue.listPendingCopies();
+    TableCopies.Location basis = copies.getLocation();
+    workers.pingUnresponsiveWorkers();
+    SplitInventory inventory = copies.collectInventory(basis.encoding().id());
+    placement.rebalanceSenders(basis.placementVersion(), inventory);
+    targetIds = inventory.getStayingIds();
+    job.listener.reportReleasedWorkers(inventory.listReplaceableIds());
+    reportRedundancy(inventory);
+    reportSlowWorkers(inventory);
+    CopyPlanner planner =
+        new CopyPlanner(
+            inventory,
+            pendingCopies.stream().filter(this::isFeasible).toList(),
+            this::isUsable,
+            placement.speeds::getSpeed);
+    List<CopyPlanner.Copy> planned =
+        new ArrayList<>(isLongJob ? planner.planCopies() : planner.planHandover());
+    // In the planned order, many sources would send to the same target at once.
+    Collections.shuffle(planned);
+    planned.forEach(queue::addCopy);
+  }
+
+  private void reportRedundancy(SplitInventory inventory) {
+    long redundantCount = inventory.countRedundantRows(1);
+    long doublyRedundantCount = inventory.countRedundantRows(2);
+    boolean redundancyChanged = setCounter("redundant_rows", redundantCount);
+    if (setCounter("doubly_redundant_rows", doublyRedundantCount) || redundancyChanged) {
+      job.log.logMessage(
+          "has two copies of %d and three of %d of %d rows"
+              .formatted(redundantCount, doublyRedundantCount, job.rowCount));
     }
     job.statistics.reportProgress();
+  }
+
+  /** Returns whether the counter has changed. */
+  private boolean setCounter(String name, long count) {
+    long change = count - reportedCounts.getOrDefault(name, 0L);
+    if (change != 0) {
+      job.statistics.addCount(name, change);
+      reportedCounts.put(name, count);
+    }
+    return change != 0;
   }
 
   private void reportSlowWorkers(SplitInventory inventory) {
@@ -137,62 +177,49 @@ final class SegmentCopier {
 
   private boolean isUsable(CopyPlanner.Route route) {
     RouteBackoff backoff = backoffs.get(route);
-    return backoff == null || backoff.retryRoundIndex <= roundIndex.get();
+    return backoff == null || System.nanoTime() - backoff.retryNanos >= 0;
   }
 
-  /** Prefers another machine, and then a target that is neither draining nor slow. */
-  private Comparator<CopyPlanner.Route> createPreference() {
-    Set<String> preferredIds =
-        WorkerCapacity.excludeDraining(workers.listReachableWorkers()).stream()
-            .map(WorkerCapacity::workerId)
-            .filter(id -> placement.speeds.getSpeed(id) >= 1)
-            .collect(Collectors.toSet());
-    return Comparator.comparing((CopyPlanner.Route route) ->
-            job.listener.getHost(route.sourceId()).equals(job.listener.getHost(route.targetId())))
-        .thenComparing(route -> !preferredIds.contains(route.targetId()));
+  private boolean isFeasible(CopyPlanner.Copy copy) {
+    return isUsable(copy.route())
+        && targetIds.contains(copy.route().targetId())
+        && !workers.isUnresponsive(copy.route().sourceId());
   }
 
-  private void copyFromSource(
-      String sourceId, CopiedEncoding encoding, List<CopyPlanner.Copy> planned) {
-    // In the planned order, many sources would send to the same target at once.
-    List<CopyPlanner.Copy> shuffled = new ArrayList<>(planned);
-    Collections.shuffle(shuffled);
-    try {
-      Futures.runForEach(shuffled, COPIES_PER_SOURCE, copy -> copySegment(encoding, copy));
-    } catch (KeymineException e) {
-      job.log.logDetail(() -> "copies from " + sourceId + " ended with " + e.getCode());
-    } finally {
-      busySourceIds.remove(sourceId);
-    }
-  }
-
-  private void copySegment(CopiedEncoding encoding, CopyPlanner.Copy copy) {
-    CopyPlanner.Route route = copy.route();
-    if (!isUsable(route)) {
+  private void copySegment(CopyPlanner.Copy copy) {
+    if (!isFeasible(copy)) {
       return;
     }
-    Shard shard = job.snapshot.shards().get(SplitIds.getShardIndex(copy.segmentId()));
+    CopyPlanner.Route route = copy.route();
+    Encoding encoding = copies.getLocation().encoding();
+    int segmentId = placement.layout.getSegmentId(copy.position());
     try {
       // The driver's client would blame the target for a source that does not answer.
       transport.call(
           route.targetId(),
-          new CopySegment(encoding, copy.segmentId(), shard.rowCount(), route.sourceId()));
+          new CopySegment(
+              new CopiedEncoding(encoding.id(), encoding.columns()),
+              segmentId,
+              job.snapshot.shards().get(SplitIds.getShardIndex(segmentId)).rowCount(),
+              route.sourceId(),
+              copy.urgent()));
       job.statistics.addCount("copied_segments", 1);
     } catch (KeymineException e) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw e;
+      if (!Thread.currentThread().isInterrupted()) {
+        recordFailure(route, e);
       }
-      int count = backoffs.getOrDefault(route, new RouteBackoff(0, 0)).count + 1;
-      backoffs.put(
-          route,
-          new RouteBackoff(
-              count, roundIndex.get() + (1L << Math.min(count, MAX_BACKOFF_EXPONENT))));
-      job.statistics.addCount("failed_segment_copies", 1);
-      if (count == 1) {
-        job.log.logMessage(
-            "cannot copy from %s to %s: %s"
-                .formatted(route.sourceId(), route.targetId(), e.getMessage()));
-      }
+    }
+  }
+
+  private void recordFailure(CopyPlanner.Route route, KeymineException failure) {
+    int count = backoffs.getOrDefault(route, new RouteBackoff(0, 0)).count + 1;
+    long delayNanos = roundIntervalNanos << Math.min(count - 1, MAX_BACKOFF_EXPONENT);
+    backoffs.put(route, new RouteBackoff(count, System.nanoTime() + delayNanos));
+    job.statistics.addCount("failed_segment_copies", 1);
+    if (count == 1) {
+      job.log.logMessage(
+          "cannot copy from %s to %s: %s"
+              .formatted(route.sourceId(), route.targetId(), failure.getMessage()));
     }
   }
 }

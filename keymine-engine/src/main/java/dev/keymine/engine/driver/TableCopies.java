@@ -1,7 +1,5 @@
 package dev.keymine.engine.driver;
 
-import dev.keymine.common.KeymineException;
-import dev.keymine.common.Signal;
 import dev.keymine.engine.cluster.ShardsUnreachableException;
 import dev.keymine.engine.cluster.SplitPlacement;
 import dev.keymine.engine.cluster.WorkerClient;
@@ -12,9 +10,11 @@ import dev.keymine.engine.encoding.copy.SplitInventory;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopiedEncoding;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.ListCopiedEncodings;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.ListSplits;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.rpc.Transport;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,10 +41,11 @@ final class TableCopies {
   private final Transport transport;
   private final SplitPlacement placement;
   private final boolean enabled;
-  private final Signal copiesFound = new Signal();
+  private final long startNanos = System.nanoTime();
   private volatile @Nullable Thread copier;
   private volatile @Nullable Location location;
   private volatile boolean expectsCopies;
+  private volatile boolean foundCopies;
   private long nextSearchNanos = System.nanoTime();
 
   /** The shards that the latest search found for the encoding that has the most. */
@@ -94,7 +95,7 @@ final class TableCopies {
       }
     }
     if (enabled && copier == null) {
-      copier = Thread.startVirtualThread(this::copyAfterDelay);
+      copier = Thread.startVirtualThread(this::runCopier);
     }
     return found;
   }
@@ -110,11 +111,20 @@ final class TableCopies {
     return Objects.requireNonNull(location);
   }
 
+  /** The time of the encoding counts, so a large table is copied as soon as it has codes. */
+  boolean isLongJob() {
+    return foundCopies || System.nanoTime() - startNanos >= job.engineConfig.copyDelay().toNanos();
+  }
+
+  /** After this, each fault first looks for the table in the copies. */
   SplitInventory collectInventory(String encodingId) {
-    return new SplitInventory(
-        placement.layout,
-        client.queryAllWorkers(new ListSplits(encodingId)),
-        job.listener::getHost);
+    expectsCopies = true;
+    Map<String, StoredSplits> splitsByWorker = client.queryAllWorkers(new ListSplits(encodingId));
+    Set<String> drainingIds = new HashSet<>(splitsByWorker.keySet());
+    job.listener.listLiveWorkers().stream()
+        .filter(worker -> !worker.draining())
+        .forEach(worker -> drainingIds.remove(worker.workerId()));
+    return new SplitInventory(placement.layout, splitsByWorker, job.listener::getHost, drainingIds);
   }
 
   private boolean isSearchDue() {
@@ -132,7 +142,6 @@ final class TableCopies {
                 Comparator.comparing(each -> current == null || !each.id().equals(current.id())))
             .toList();
     for (CopiedEncoding candidate : candidates) {
-      expectsCopies = true;
       SplitInventory inventory = collectInventory(candidate.id());
       if (inventory.coversAllShards()) {
         Encoding found =
@@ -140,7 +149,7 @@ final class TableCopies {
                 ? current
                 : new Encoding(candidate.id(), candidate.columns(), List.of(), Map.of(), 0);
         location = new Location(found, placement.assignSplits(inventory));
-        copiesFound.notifyWaiter();
+        foundCopies = true;
         return found;
       }
       Set<String> shardIds =
@@ -153,13 +162,11 @@ final class TableCopies {
     return null;
   }
 
-  private void copyAfterDelay() {
+  private void runCopier() {
     try {
-      copiesFound.await(job.engineConfig.copyDelay());
-      expectsCopies = true;
       new SegmentCopier(job, workers, transport, placement, this).runRounds();
-    } catch (InterruptedException | KeymineException e) {
-      // Only stopCopying ends the wait or the rounds.
+    } catch (InterruptedException e) {
+      // Only stopCopying ends the rounds.
       Thread.currentThread().interrupt();
     }
   }

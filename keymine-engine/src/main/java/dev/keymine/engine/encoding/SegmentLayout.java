@@ -14,6 +14,11 @@ public final class SegmentLayout {
   /** A lost worker's rows then add 1/16 to the rows of each of 16 others. */
   private static final int SEGMENTS_PER_WORKER = 16;
 
+  /** Each copy is a file and a connection, so a small table on many workers has fewer segments. */
+  private static final int SMALL_TABLE_SEGMENT_COUNT = 1024;
+
+  private static final int MAX_SMALL_SEGMENT_ROW_COUNT = 1 << 16;
+
   private final List<Shard> shards;
 
   /** By shard index, with the number of segments as a last element. */
@@ -28,7 +33,9 @@ public final class SegmentLayout {
       rowCount += shard.rowCount();
     }
     double segmentRowCount =
-        Math.max(1, (double) rowCount / workerIds.size() / SEGMENTS_PER_WORKER);
+        Math.max(
+            Math.clamp(rowCount / SMALL_TABLE_SEGMENT_COUNT, 1, MAX_SMALL_SEGMENT_ROW_COUNT),
+            (double) rowCount / workerIds.size() / SEGMENTS_PER_WORKER);
     firstPositions = new int[shards.size() + 1];
     for (int i = 0; i < shards.size(); i++) {
       firstPositions[i + 1] =

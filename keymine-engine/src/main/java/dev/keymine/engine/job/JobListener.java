@@ -2,6 +2,7 @@ package dev.keymine.engine.job;
 
 import dev.keymine.api.JobProgress;
 import java.util.List;
+import java.util.Set;
 
 /** What a driver needs from the process that hosts it. No method blocks. */
 public interface JobListener {
@@ -14,6 +15,9 @@ public interface JobListener {
   }
 
   void reportProgress(JobProgress progress);
+
+  /** Receives the draining workers whose rows the job no longer needs. It replaces the last set. */
+  default void reportReleasedWorkers(Set<String> workerIds) {}
 
   /** Receives the whole levels so far, each time there are more of them and the search goes on. */
   default void reportInterimResult(JobOutcome outcome) {}

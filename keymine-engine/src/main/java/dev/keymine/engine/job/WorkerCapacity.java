@@ -6,8 +6,8 @@ import java.util.List;
 /**
  * A live worker, with the size of its compute pool and of its memory pool.
  *
- * @param draining whether it serves only its own shards, and is neither reducer nor dictionary
- *     owner
+ * @param draining whether it may stop soon. It is neither reducer nor dictionary owner, and serves
+ *     only the rows that no other worker has
  */
 public record WorkerCapacity(String workerId, int threadCount, long memoryBytes, boolean draining) {
   public WorkerCapacity(String workerId, int threadCount, long memoryBytes) {

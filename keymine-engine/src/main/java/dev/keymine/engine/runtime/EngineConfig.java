@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param cacheDirectory for encoded shards and spill files
  * @param persistCache whether encoded shards are written to disk to outlive the process
  * @param hashBits 64, except in tests that force collisions
- * @param copyDelay how long after its encoding a job that this worker drives copies its shards
+ * @param copyDelay how long after its start a job that this worker drives copies its codes
  */
 public record EngineConfig(
     String workerId,
@@ -23,7 +23,7 @@ public record EngineConfig(
     int hashBits,
     Routing routing,
     Duration copyDelay) {
-  public static final Duration DEFAULT_COPY_DELAY = Duration.ofMinutes(1);
+  public static final Duration DEFAULT_COPY_DELAY = Duration.ofSeconds(10);
 
   /** The heap that one outstanding call may need for its thread, its request and its reply. */
   private static final long BYTES_PER_CALL = 128 << 10;

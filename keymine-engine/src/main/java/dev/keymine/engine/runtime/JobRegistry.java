@@ -28,6 +28,7 @@ public final class JobRegistry {
     final Map<Object, Resource> resources = new HashMap<>();
     long epoch;
     long lastUseNanos;
+    boolean finished;
   }
 
   /** State that belongs to one epoch of a job. */
@@ -74,6 +75,16 @@ public final class JobRegistry {
     Entry entry = admitEntry(tag);
     releaseResources(entry, _ -> true);
     entry.epoch++;
+    entry.finished = true;
+  }
+
+  /** Returns the number of unfinished jobs that have sent a request within {@code lease}. */
+  public synchronized int countActiveJobs(Duration lease) {
+    long now = System.nanoTime();
+    return (int)
+        entries.values().stream()
+            .filter(entry -> !entry.finished && now - entry.lastUseNanos <= lease.toNanos())
+            .count();
   }
 
   /** Releases all state of a job, whose driver then repeats its current step. */
@@ -113,6 +124,7 @@ public final class JobRegistry {
       entry.epoch = tag.epoch();
     }
     entry.lastUseNanos = System.nanoTime();
+    entry.finished = false;
     return entry;
   }
 

@@ -3,19 +3,12 @@ package dev.keymine.server.http;
 import dev.keymine.api.cluster.User;
 import dev.keymine.server.service.ClusterService;
 import io.prometheus.metrics.core.metrics.Histogram;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
-import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
-import io.prometheus.metrics.instrumentation.jvm.JvmThreadsMetrics;
-import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 
 /** The Prometheus metrics of one coordinator. */
 final class ApiMetrics {
   private final ClusterService service;
-  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final NodeMetrics nodeMetrics = new NodeMetrics();
   private final Histogram requestDurations =
       Histogram.builder()
           .name("keymine_http_request_duration_seconds")
@@ -23,14 +16,10 @@ final class ApiMetrics {
           .labelNames("route", "status")
           .classicOnly()
           .withoutExemplars()
-          .register(registry);
+          .register(nodeMetrics.registry);
 
   ApiMetrics(ClusterService service) {
     this.service = service;
-    JvmMemoryMetrics.builder().register(registry);
-    JvmThreadsMetrics.builder().register(registry);
-    JvmGarbageCollectorMetrics.builder().register(registry);
-    ProcessMetrics.builder().register(registry);
   }
 
   void recordRequest(String route, int status, long elapsedNanos) {
@@ -42,11 +31,9 @@ final class ApiMetrics {
     service.checkLocalState();
     // So does one that has not caught up, but its alerts need the totals.
     User caller = service.getNodeStatus().ready() ? exchange.getCaller() : null;
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
-    PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
-    writer.write(text, ClusterGauges.collectGauges(service.getMetrics(), caller));
-    writer.write(text, registry.scrape());
     Exchange.sendBytes(
-        exchange.response(), PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+        exchange.response(),
+        NodeMetrics.CONTENT_TYPE,
+        nodeMetrics.formatMetrics(ClusterGauges.collectGauges(service.getMetrics(), caller)));
   }
 }

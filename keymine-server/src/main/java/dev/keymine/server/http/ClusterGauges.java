@@ -8,9 +8,6 @@ import dev.keymine.common.Version;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.service.ClusterMetrics;
 import dev.keymine.server.service.ClusterMetrics.JobTiming;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Duration;
 import java.util.Comparator;
@@ -18,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
-import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +24,7 @@ final class ClusterGauges {
   private static final Duration QUANTILE_WINDOW = Duration.ofHours(1);
   private static final List<Double> QUANTILES = List.of(0.5, 0.95, 1.0);
 
-  private final MetricSnapshots.Builder gauges = MetricSnapshots.builder();
+  private final Gauges gauges = new Gauges();
 
   private ClusterGauges() {}
 
@@ -40,7 +36,7 @@ final class ClusterGauges {
     collector.addNodeReports(metrics.reportsByWorkerId());
     if (caller != null) {
       RuleGauges.collectGauges(metrics.checkedTables(), caller)
-          .forEach(collector.gauges::metricSnapshot);
+          .forEach(collector.gauges::addMetric);
     }
     return collector.gauges.build();
   }
@@ -50,14 +46,15 @@ final class ClusterGauges {
     metrics
         .jobCountByState()
         .forEach((state, count) -> jobCounts.put(JsonObject.formatEnum(state), count));
-    addGauge("jobs", "Jobs by state", "state", jobCounts, count -> count);
-    addGauge("leader", "1 on the leader", metrics.leader() ? 1 : 0);
-    addGauge("registered_workers", "Registered workers", metrics.registeredWorkerCount());
-    addGauge("live_workers", "Workers that the leader hears", metrics.liveWorkerCount());
-    addGauge("snapshots", "Stored snapshots", metrics.snapshotCount());
-    addGauge("driver_restarts", "Replaced drivers of stored jobs", metrics.driverRestartCount());
-    addGauge("result_bytes", "Size of the stored results", metrics.resultBytes());
-    addGauge("shuffled_bytes", "Bytes shuffled by stored jobs", metrics.shuffledBytes());
+    gauges.addGauge("jobs", "Jobs by state", "state", jobCounts, count -> count);
+    gauges.addGauge("leader", "1 on the leader", metrics.leader() ? 1 : 0);
+    gauges.addGauge("registered_workers", "Registered workers", metrics.registeredWorkerCount());
+    gauges.addGauge("live_workers", "Workers that the leader hears", metrics.liveWorkerCount());
+    gauges.addGauge("snapshots", "Stored snapshots", metrics.snapshotCount());
+    gauges.addGauge(
+        "driver_restarts", "Replaced drivers of stored jobs", metrics.driverRestartCount());
+    gauges.addGauge("result_bytes", "Size of the stored results", metrics.resultBytes());
+    gauges.addGauge("shuffled_bytes", "Bytes shuffled by stored jobs", metrics.shuffledBytes());
   }
 
   private void addJobTimes(List<JobTiming> jobs, long nowMillis, @Nullable User caller) {
@@ -78,7 +75,7 @@ final class ClusterGauges {
             .mapToLong(JobTiming::submitTimeMillis)
             .min()
             .orElse(nowMillis);
-    addGauge(
+    gauges.addGauge(
         "oldest_queued_job_seconds",
         "Age of the oldest queued job",
         (nowMillis - oldestSubmitMillis) / 1000);
@@ -93,13 +90,13 @@ final class ClusterGauges {
     lastSuccesses
         .keySet()
         .removeIf(owner -> caller == null || !Permissions.allowsMetrics(caller, owner));
-    addGauge(
+    gauges.addGauge(
         "last_success_timestamp_seconds",
         "When the user's last complete job finished",
         "owner",
         lastSuccesses,
         job -> job.finishTimeMillis() / 1e3);
-    addGauge(
+    gauges.addGauge(
         "last_success_duration_seconds",
         "From submit to finish of the user's last complete job",
         "owner",
@@ -108,13 +105,13 @@ final class ClusterGauges {
   }
 
   private void addNodeReports(Map<String, WorkerReport> reports) {
-    addGauge(
+    gauges.addGauge(
         "worker_disk_free_bytes",
         "Free space of the state directory",
         "worker",
         reports,
         report -> (double) report.diskFreeBytes());
-    addGauge(
+    gauges.addGauge(
         "worker_disk_size_bytes",
         "Size of the state directory's disk",
         "worker",
@@ -130,13 +127,13 @@ final class ClusterGauges {
                             ? Version.CURRENT
                             : version,
                     Collectors.counting()));
-    addGauge(
+    gauges.addGauge(
         "workers_by_version",
         "Workers that reported the version",
         "version",
         workerCounts,
         Long::doubleValue);
-    addGauge(
+    gauges.addGauge(
         "version",
         "The version of this coordinator",
         "version",
@@ -158,38 +155,11 @@ final class ClusterGauges {
           millisByQuantile.put(
               quantile.toString(), millis[(int) Math.ceil(quantile * millis.length) - 1]));
     }
-    addGauge(
+    gauges.addGauge(
         name,
         help + ", over the jobs that finished in the last hour",
         "quantile",
         millisByQuantile,
         value -> value / 1e3);
-  }
-
-  private void addGauge(String name, String help, long value) {
-    gauges.metricSnapshot(
-        startGauge(name, help)
-            .dataPoint(GaugeDataPointSnapshot.builder().value((double) value).build())
-            .build());
-  }
-
-  private <T> void addGauge(
-      String name,
-      String help,
-      String labelName,
-      Map<String, T> sourcesByLabel,
-      ToDoubleFunction<T> getValue) {
-    GaugeSnapshot.Builder gauge = startGauge(name, help);
-    sourcesByLabel.forEach((label, source) ->
-        gauge.dataPoint(
-            GaugeDataPointSnapshot.builder()
-                .labels(Labels.of(labelName, label))
-                .value(getValue.applyAsDouble(source))
-                .build()));
-    gauges.metricSnapshot(gauge.build());
-  }
-
-  static GaugeSnapshot.Builder startGauge(String name, String help) {
-    return GaugeSnapshot.builder().name("keymine_" + name).help(help);
   }
 }

@@ -24,14 +24,11 @@ final class RuleGauges {
 
   static List<GaugeSnapshot> collectGauges(List<ClusterMetrics.CheckedTable> tables, User caller) {
     GaugeSnapshot.Builder times =
-        ClusterGauges.startGauge(
-            "check_timestamp_seconds", "When the table's latest check finished");
+        Gauges.startGauge("check_timestamp_seconds", "When the table's latest check finished");
     GaugeSnapshot.Builder passes =
-        ClusterGauges.startGauge(
-            "rule_passed", "1 if the rule was within its limit in the latest check");
+        Gauges.startGauge("rule_passed", "1 if the rule was within its limit in the latest check");
     GaugeSnapshot.Builder counts =
-        ClusterGauges.startGauge(
-            "rule_violations", "The rule's violation count in the latest check");
+        Gauges.startGauge("rule_violations", "The rule's violation count in the latest check");
     Map<String, Integer> ruleCountsByOwner = new HashMap<>();
     for (ClusterMetrics.CheckedTable table : tables) {
       if (!isVisible(table, caller)

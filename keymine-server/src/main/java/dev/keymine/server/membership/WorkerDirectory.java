@@ -21,11 +21,13 @@ import dev.keymine.storage.spi.Snapshot;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -63,12 +65,14 @@ public final class WorkerDirectory {
   private static final class Session {
     final WorkerRegistration registration;
     final Signal replySignal = new Signal();
+    final long startNanos = System.nanoTime();
     Liveness liveness = Liveness.UNKNOWN;
     long changeSequence;
     long lastContactNanos = System.nanoTime();
     long heartbeatCount;
     int probeCount;
     boolean probing;
+    boolean leaving;
     @Nullable Heartbeat lastHeartbeat;
 
     Session(WorkerRegistration registration) {
@@ -136,6 +140,54 @@ public final class WorkerDirectory {
         recordChange(session);
       }
     });
+  }
+
+  /** Treats the process as draining from now on. A later process with its id is not. */
+  public synchronized void recordDeparture(WorkerRegistration registration) {
+    Session session = sessions.get(registration.getWorkerId());
+    if (session != null && session.registration.equals(registration) && !session.leaving) {
+      session.leaving = true;
+      LOGGER.log(Level.INFO, "worker=" + registration.getWorkerId() + " is leaving");
+      if (session.liveness != Liveness.UNKNOWN) {
+        recordChange(session);
+      }
+    }
+  }
+
+  /** Returns whether the worker's latest process has announced its exit. */
+  public synchronized boolean isLeaving(String workerId) {
+    Session session = sessions.get(workerId);
+    return session != null && session.leaving;
+  }
+
+  /** Returns the live workers that have announced their exit. */
+  public synchronized Set<String> listLeavingIds() {
+    return sessions.keySet().stream()
+        .filter(id -> isAlive(id) && isLeaving(id))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether the worker is leaving, or an administrator has drained it. */
+  public synchronized boolean isDraining(String workerId) {
+    return drainingIds.contains(workerId) || isLeaving(workerId);
+  }
+
+  /** Returns whether the worker is alive and not leaving. */
+  public synchronized boolean isStaying(String workerId) {
+    return isAlive(workerId) && !isLeaving(workerId);
+  }
+
+  /** Returns the live worker, not draining, whose process this leader has known the shortest. */
+  public synchronized Optional<String> findNewestWorker() {
+    long nowNanos = System.nanoTime();
+    return sessions.entrySet().stream()
+        .filter(entry -> isAlive(entry.getKey()) && !isDraining(entry.getKey()))
+        .min(Comparator.comparingLong(entry -> nowNanos - entry.getValue().startNanos))
+        .map(Map.Entry::getKey);
+  }
+
+  public synchronized boolean hasStayingWorker() {
+    return sessions.keySet().stream().anyMatch(this::isStaying);
   }
 
   /** Records the heartbeat of a registered process, and waits until a reply is due. */
@@ -219,7 +271,7 @@ public final class WorkerDirectory {
       WorkerRegistration worker = session.registration;
       entries.add(
           new MembershipDelta.Entry(
-              worker.capacity().withDraining(drainingIds.contains(worker.getWorkerId())),
+              worker.capacity().withDraining(isDraining(worker.getWorkerId())),
               worker.host(),
               worker.port(),
               session.liveness == Liveness.ALIVE));
@@ -322,15 +374,20 @@ public final class WorkerDirectory {
 
   /** Returns what the driver of a running job last reported. */
   public synchronized @Nullable JobProgress findProgress(JobRecord job) {
-    Heartbeat heartbeat = findLastHeartbeat(job.getPlacement().workerId());
-    if (heartbeat != null) {
-      for (Heartbeat.Driver driver : heartbeat.drivers()) {
-        if (driver.id().equals(job.getDriverId())) {
-          return driver.progress();
-        }
-      }
-    }
-    return null;
+    return findDriver(job).map(Heartbeat.Driver::progress).orElse(null);
+  }
+
+  /** Returns the draining workers whose rows the driver of a running job no longer needs. */
+  public synchronized List<String> listReleasedIds(JobRecord job) {
+    return findDriver(job).map(Heartbeat.Driver::releasedIds).orElse(List.of());
+  }
+
+  @GuardedBy("this")
+  private Optional<Heartbeat.Driver> findDriver(JobRecord job) {
+    return Stream.ofNullable(findLastHeartbeat(job.getPlacement().workerId()))
+        .flatMap(heartbeat -> heartbeat.drivers().stream())
+        .filter(driver -> driver.id().equals(job.getDriverId()))
+        .findFirst();
   }
 
   @GuardedBy("this")
@@ -370,7 +427,11 @@ public final class WorkerDirectory {
       session.lastContactNanos = System.nanoTime();
       if (!answered || ++session.probeCount >= MAX_PROBE_COUNT) {
         setLiveness(session, Liveness.DEAD);
-        LOGGER.log(Level.WARNING, "worker=" + session.registration.getWorkerId() + " is dead");
+        LOGGER.log(
+            session.leaving ? Level.INFO : Level.WARNING,
+            "worker="
+                + session.registration.getWorkerId()
+                + (session.leaving ? " has left" : " is dead"));
       }
     }
   }

@@ -18,6 +18,8 @@ import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.rpc.socket.SocketTransport;
 import dev.keymine.server.config.WorkerConfig;
+import dev.keymine.server.http.WorkerMonitoringServer;
+import dev.keymine.server.http.WorkerStatus;
 import dev.keymine.server.protocol.ExplainItem;
 import dev.keymine.server.protocol.FetchWatermark;
 import dev.keymine.server.protocol.IdentifyWorker;
@@ -25,11 +27,13 @@ import dev.keymine.server.protocol.ReadResultChunk;
 import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.worker.CacheReconciler;
 import dev.keymine.server.worker.ComputedResult;
+import dev.keymine.server.worker.Departure;
 import dev.keymine.server.worker.DriverHost;
 import dev.keymine.server.worker.JobRunner;
 import dev.keymine.server.worker.LeaderClient;
 import dev.keymine.server.worker.MembershipCache;
 import dev.keymine.server.worker.PeerConnector;
+import dev.keymine.server.worker.PeerResolver;
 import dev.keymine.server.worker.UploadStore;
 import dev.keymine.server.worker.WatermarkFile;
 import dev.keymine.server.worker.WorkerAgent;
@@ -60,7 +64,11 @@ public final class WorkerNode implements AutoCloseable {
   private final CompletableFuture<PeerConnector> peerConnector = new CompletableFuture<>();
 
   private final CompletableFuture<SocketTransport> socketTransport = new CompletableFuture<>();
+  private final CompletableFuture<Departure> departure = new CompletableFuture<>();
+  private final CompletableFuture<Supplier<WorkerStatus>> statusReader = new CompletableFuture<>();
   private final Path probeFile;
+  private volatile boolean leaving;
+  private volatile boolean hasDiskFault;
   private volatile @Nullable DiskMonitor diskMonitor;
 
   /** The {@link System#nanoTime} of the last probe that found a fault. */
@@ -121,8 +129,23 @@ public final class WorkerNode implements AutoCloseable {
                   if (isFaulty) {
                     lastDiskFaultNanos = System.nanoTime();
                   }
+                  hasDiskFault = isFaulty;
                   sockets.setSuspended(isFaulty);
                 }));
+  }
+
+  /** Serves {@code /health}, {@code /ready} and {@code /metrics}, and returns the bound port. */
+  public int serveMonitoring(InetSocketAddress address) {
+    return lifetime.addResource(new WorkerMonitoringServer(address, statusReader.join())).getPort();
+  }
+
+  /**
+   * Stops taking work, and returns once its drivers and the rows that only it has are on other
+   * workers, or else after {@code gracePeriod}.
+   */
+  public void handOver(Duration gracePeriod) {
+    leaving = true;
+    departure.join().awaitRelease(gracePeriod);
   }
 
   /** Returns when the node is closed, or throws if another process has its id. */
@@ -172,10 +195,7 @@ public final class WorkerNode implements AutoCloseable {
                 config.transport(),
                 credentials,
                 router,
-                nodeId -> {
-                  InetSocketAddress coordinator = config.coordinators().get(nodeId);
-                  return coordinator == null ? membership.resolveAddress(nodeId) : coordinator;
-                }));
+                new PeerResolver(config, leader, membership)));
     transport.connect(sockets);
     socketTransport.complete(sockets);
     registration.complete(
@@ -193,6 +213,8 @@ public final class WorkerNode implements AutoCloseable {
               return membership.listLiveWorkers();
             },
             config.transport().idleTimeout()));
+    departure.complete(new Departure(registration.join(), leader, engine));
+    statusReader.complete(() -> readStatus(config, engine, driverHost, leader));
     // Closed before the sockets, so that no driver reports the shutdown as its own failure.
     lifetime.addResource(driverHost);
     CacheReconciler reconciler =
@@ -214,6 +236,33 @@ public final class WorkerNode implements AutoCloseable {
             engine::listSegments,
             context.memory()::getReservedBytes,
             config.engine().cacheDirectory()));
+  }
+
+  private WorkerStatus readStatus(
+      WorkerConfig config, WorkerEngine engine, DriverHost driverHost, LeaderClient leader) {
+    String waitReason = null;
+    if (leaving) {
+      waitReason = "The worker is leaving";
+    } else if (hasDiskFault) {
+      waitReason = "The disk of its state directory has a fault";
+    } else if (!leader.hasAcceptedHeartbeatWithin(config.transport().silenceTimeout())) {
+      waitReason = "No leader accepts its heartbeats";
+    }
+    SocketTransport sockets = socketTransport.join();
+    return new WorkerStatus(
+        config.engine().workerId(),
+        waitReason,
+        leaving,
+        engine.countActiveJobs(),
+        driverHost.listDrivers().size(),
+        config.engine().threadCount(),
+        config.engine().memoryBytes(),
+        engine.getContext().memory().getReservedBytes(),
+        config.engine().cacheBytes(),
+        engine.getContext().disk().getCachedBytes(),
+        engine.listSegments().stream().mapToInt(splits -> splits.splitIds().size()).sum(),
+        sockets.countSentBytes(),
+        sockets.countReceivedBytes());
   }
 
   private ComputedResult runDriver(Supplier<ComputedResult> job) {

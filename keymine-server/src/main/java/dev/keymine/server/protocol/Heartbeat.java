@@ -29,8 +29,12 @@ public record Heartbeat(
     WorkerReport report,
     @Nullable Watermark watermark)
     implements Request<Heartbeat.Reply> {
-  /** A driver that the worker has started. */
-  public record Driver(DriverId id, @Nullable JobProgress progress) {}
+  /**
+   * A driver that the worker has started.
+   *
+   * @param releasedIds the draining workers whose rows it no longer needs
+   */
+  public record Driver(DriverId id, @Nullable JobProgress progress, List<String> releasedIds) {}
 
   /**
    * The complete set of drivers that the worker must run.

@@ -39,15 +39,16 @@ final class DriverPlanner {
   static final long TIME_SLICE_MILLIS = 60_000;
 
   /**
-   * A job that could run now, with the workers that have its shards.
+   * A job that could run now.
    *
+   * @param preferredHostIds normally the workers that have its shards
    * @param holdCounts by host, how many of the job's drivers failed or could not reach the shards
    *     there
    * @param heldForFiles whether its last driver reached all workers, and lacked only readable files
    */
   record WaitingJob(
       JobRecord job,
-      Set<String> shardWorkerIds,
+      Set<String> preferredHostIds,
       Map<String, Integer> holdCounts,
       boolean heldForFiles) {}
 
@@ -284,7 +285,7 @@ final class DriverPlanner {
             Comparator.comparingLong((Host host) -> large ? -host.worker.driverMemoryBytes() : 0)
                 .thenComparing(Host::hasLargeDriver)
                 .thenComparing(
-                    host -> !waiting.shardWorkerIds().contains(host.worker.getWorkerId()))
+                    host -> !waiting.preferredHostIds().contains(host.worker.getWorkerId()))
                 .thenComparingInt(host -> host.drivers.size()))
         .toList();
   }

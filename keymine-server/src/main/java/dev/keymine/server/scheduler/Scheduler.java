@@ -19,6 +19,7 @@ import dev.keymine.server.state.WorkerRecord;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -92,6 +93,9 @@ public final class Scheduler {
    */
   private final Map<String, Map<String, Integer>> holdCounts = new HashMap<>();
 
+  /** The jobs whose latest driver was on a leaving worker. */
+  private final Set<String> displacedJobIds = new HashSet<>();
+
   private final Map<String, Long> retryTimesMillis = new HashMap<>();
   private final Map<AvailabilityKey, Availability> availabilities = new HashMap<>();
   private MembershipVersion availabilityVersion = MembershipVersion.NONE;
@@ -123,6 +127,7 @@ public final class Scheduler {
         active.jobs().stream().map(JobRecord::getId).collect(Collectors.toSet());
     holds.keySet().retainAll(activeIds);
     holdCounts.keySet().retainAll(activeIds);
+    displacedJobIds.retainAll(activeIds);
     driverFailures.retainJobs(activeIds);
     retryTimesMillis.values().removeIf(timeMillis -> timeMillis <= nowMillis);
     MembershipVersion membershipVersion = directory.getVersion();
@@ -154,6 +159,11 @@ public final class Scheduler {
       if (job.state() == JobState.RUNNING) {
         driverFailures.recordHost(job.getId(), job.getPlacement().workerId());
         driverFailures.recordProgress(job.getId(), directory.findProgress(job));
+        if (directory.isLeaving(job.getPlacement().workerId())) {
+          displacedJobIds.add(job.getId());
+        } else {
+          displacedJobIds.remove(job.getId());
+        }
         updateHold(job, nowMillis);
         Hold hold = holds.get(job.getId());
         Command.Withdrawal withdrawal = checkDriver(job, hold, nowMillis);
@@ -184,7 +194,7 @@ public final class Scheduler {
         waiting.add(
             new WaitingJob(
                 job,
-                availability.shardWorkerIds(),
+                selectPreferredHosts(job, availability),
                 getHoldCounts(job),
                 hold != null && hold.heldForFiles()));
       }
@@ -202,14 +212,23 @@ public final class Scheduler {
     }
   }
 
+  /** In a rolling replacement, any old worker may leave next, and would move the driver again. */
+  private Set<String> selectPreferredHosts(JobRecord job, Availability availability) {
+    return displacedJobIds.contains(job.getId())
+        ? directory.findNewestWorker().map(Set::of).orElse(Set.of())
+        : availability.shardWorkerIds();
+  }
+
+  private List<WorkerRegistration> listHosts() {
+    return state.listWorkers().stream()
+        .map(WorkerRecord::registration)
+        .filter(worker ->
+            directory.isAlive(worker.getWorkerId()) && !directory.isDraining(worker.getWorkerId()))
+        .toList();
+  }
+
   private void startDrivers(List<WaitingJob> waiting, List<RunningJob> running, long nowMillis) {
-    List<WorkerRegistration> hosts =
-        state.listWorkers().stream()
-            .filter(worker -> !worker.draining())
-            .map(WorkerRecord::registration)
-            .filter(worker -> directory.isAlive(worker.getWorkerId()))
-            .toList();
-    DriverPlanner.Plan plan = DriverPlanner.planDrivers(waiting, running, hosts, nowMillis);
+    DriverPlanner.Plan plan = DriverPlanner.planDrivers(waiting, running, listHosts(), nowMillis);
     List<Command.Withdrawal> withdrawals = new ArrayList<>();
     for (DriverId driver : plan.preemptions()) {
       withdrawals.add(
@@ -286,14 +305,20 @@ public final class Scheduler {
       JobRecord job, @Nullable Hold hold, long nowMillis) {
     String workerId = job.getPlacement().workerId();
     WorkerRegistration host = state.findRegistration(workerId);
-    // A held driver does no work, so it cannot have caused the loss of its host.
+    // A held driver does no work, so it cannot have caused the loss of its host. Nor can a driver
+    // cause a notice.
     WithdrawalCause lossCause =
-        hold == null ? WithdrawalCause.HOST_LOST : WithdrawalCause.PREEMPTED;
+        hold == null && !directory.isLeaving(workerId)
+            ? WithdrawalCause.HOST_LOST
+            : WithdrawalCause.PREEMPTED;
     if (host == null || directory.getLiveness(workerId) == WorkerDirectory.Liveness.DEAD) {
       return new Command.Withdrawal(job.getDriverId(), lossCause, workerId + " stopped answering");
     }
     if (!host.incarnation().equals(job.getPlacement().incarnation())) {
       return new Command.Withdrawal(job.getDriverId(), lossCause, workerId + " restarted");
+    }
+    if (directory.isLeaving(workerId) && !listHosts().isEmpty()) {
+      return new Command.Withdrawal(job.getDriverId(), lossCause, workerId + " is leaving");
     }
     long relocationMillis =
         RELOCATION_MILLIS << Math.min(getHoldCounts(job).getOrDefault(workerId, 0), 5);

@@ -9,6 +9,7 @@ import dev.keymine.raft.model.Leadership;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.membership.WatermarkCheck;
+import dev.keymine.server.protocol.AnnounceDeparture;
 import dev.keymine.server.protocol.ConfirmLeader;
 import dev.keymine.server.protocol.DeliverResult;
 import dev.keymine.server.protocol.DescribeCoordinator;
@@ -76,6 +77,11 @@ public final class LeaderLoop implements AutoCloseable {
     router.register(FetchSpecification.class, request -> getRequests().fetchSpecification(request));
     router.register(DeliverResult.class, request -> getRequests().deliverResult(request));
     router.register(ReportFailure.class, request -> getRequests().reportFailure(request));
+    router.register(
+        AnnounceDeparture.class,
+        request ->
+            new WorkerDepartures(state, getTerm().directory(), transport)
+                .handleAnnouncement(request));
     router.register(FindDeletedSnapshots.class, this::findDeletedSnapshots);
     thread.start();
   }

@@ -93,9 +93,12 @@ record UploadPlacement(ClusterState state, WorkerDirectory directory) {
   /** Returns the live workers in random order, the draining ones last. */
   List<String> listLiveWorkers() {
     List<WorkerRecord> workers = new ArrayList<>(state.listWorkers());
+    Set<String> leavingIds = directory.listLeavingIds();
     Collections.shuffle(workers);
     return workers.stream()
-        .sorted(Comparator.comparing(WorkerRecord::draining))
+        .sorted(
+            Comparator.comparing(worker ->
+                worker.draining() || leavingIds.contains(worker.registration().getWorkerId())))
         .map(worker -> worker.registration().getWorkerId())
         .filter(directory::isAlive)
         .toList();

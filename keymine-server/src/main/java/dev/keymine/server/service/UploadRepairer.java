@@ -239,6 +239,8 @@ final class UploadRepairer {
     // A driver may read any copy that the manifest had when the driver started.
     if (listWorkers(copies, CopyStatus.INTACT).containsAll(selectedIds)
         && failedIds.isEmpty()
+        && !selectedIds.isEmpty()
+        && copies.keySet().stream().noneMatch(directory::isLeaving)
         && !isInUse(state, snapshot)) {
       surplusIds.addAll(listWorkers(copies, CopyStatus.INTACT));
       surplusIds.addAll(listWorkers(copies, CopyStatus.DAMAGED));
@@ -397,6 +399,10 @@ final class UploadRepairer {
     Set<String> lostIds = new HashSet<>(failedIds);
     listWorkers(copies, CopyStatus.UNKNOWN).stream().filter(this::isLost).forEach(lostIds::add);
     timedOutIds.stream().filter(id -> copies.get(id) != CopyStatus.INTACT).forEach(lostIds::add);
+    // A leaving worker may return, so it counts unless the upload depends on that.
+    if (listWorkers(copies, CopyStatus.INTACT).stream().noneMatch(directory::isStaying)) {
+      lostIds.addAll(directory.listLeavingIds());
+    }
     List<String> holderIds =
         copies.keySet().stream()
             .filter(

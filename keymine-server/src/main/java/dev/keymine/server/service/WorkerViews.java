@@ -32,7 +32,7 @@ final class WorkerViews {
               workerId,
               process.getAddress(),
               directory.isAlive(workerId),
-              worker.draining(),
+              worker.draining() || (directory.isAlive(workerId) && directory.isLeaving(workerId)),
               process.capacity().threadCount(),
               process.capacity().memoryBytes(),
               directory.getReservedMemoryBytes(workerId),

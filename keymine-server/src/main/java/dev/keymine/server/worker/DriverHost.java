@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -85,9 +86,9 @@ public final class DriverHost implements AutoCloseable {
     stoppingThreads = List.copyOf(stopping);
   }
 
-  synchronized List<Heartbeat.Driver> listDrivers() {
+  public synchronized List<Heartbeat.Driver> listDrivers() {
     return drivers.values().stream()
-        .map(driver -> new Heartbeat.Driver(driver.id, driver.progress))
+        .map(driver -> new Heartbeat.Driver(driver.id, driver.progress, driver.releasedIds))
         .toList();
   }
 
@@ -118,6 +119,7 @@ public final class DriverHost implements AutoCloseable {
     final Thread thread;
     volatile boolean withdrawn;
     volatile @Nullable JobProgress progress;
+    volatile List<String> releasedIds = List.of();
     volatile Delivery delivery = Delivery.NONE;
 
     private final AtomicInteger deliveryCount = new AtomicInteger();
@@ -144,6 +146,11 @@ public final class DriverHost implements AutoCloseable {
     @Override
     public void reportProgress(JobProgress next) {
       progress = next;
+    }
+
+    @Override
+    public void reportReleasedWorkers(Set<String> workerIds) {
+      releasedIds = List.copyOf(workerIds);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.protocol.ConfirmLeader;
+import dev.keymine.server.protocol.Heartbeat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,8 @@ public final class LeaderClient {
   private final Set<String> coordinatorIds;
   private final AtomicReference<@Nullable Leader> knownLeader = new AtomicReference<>();
 
+  private volatile @Nullable Long lastHeartbeatNanos;
+
   private record Leader(String id, long term) {}
 
   public LeaderClient(Transport transport, Set<String> coordinatorIds) {
@@ -48,7 +51,11 @@ public final class LeaderClient {
     CompletableFuture<R> reply = transport.send(target.id(), request);
     Thread monitor = Thread.startVirtualThread(() -> monitorLeadership(target, reply));
     try {
-      return Futures.await(reply);
+      R result = Futures.await(reply);
+      if (request instanceof Heartbeat) {
+        lastHeartbeatNanos = System.nanoTime();
+      }
+      return result;
     } catch (KeymineException e) {
       if (reply.isCancelled() && !Thread.currentThread().isInterrupted()) {
         throw new KeymineException(
@@ -64,6 +71,11 @@ public final class LeaderClient {
     } finally {
       monitor.interrupt();
     }
+  }
+
+  public boolean hasAcceptedHeartbeatWithin(Duration period) {
+    Long replyNanos = lastHeartbeatNanos;
+    return replyNanos != null && System.nanoTime() - replyNanos <= period.toNanos();
   }
 
   /** Repeats {@code request} until a leader has decided on it, or the thread is interrupted. */

@@ -101,7 +101,7 @@ public final class MembershipCache {
     return entry == null ? workerId : entry.host();
   }
 
-  private boolean isAlive(String workerId) {
+  public boolean isAlive(String workerId) {
     MembershipDelta.Entry entry = findEntry(workerId);
     return entry != null && entry.alive();
   }

@@ -391,7 +391,7 @@ class SchedulerTest {
             0,
             List.of(),
             JobViews.createEmptyStatistics(5));
-    return new Heartbeat.Driver(driver, held);
+    return new Heartbeat.Driver(driver, held, List.of());
   }
 
   /** Submits the job and starts its driver, both at time 0. */

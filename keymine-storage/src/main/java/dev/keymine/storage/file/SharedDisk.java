@@ -42,6 +42,10 @@ public final class SharedDisk {
     return directory;
   }
 
+  public long getCachedBytes() {
+    return cache.usedBytes().getAsLong();
+  }
+
   public void setCache(Cache cache) {
     this.cache = cache;
   }

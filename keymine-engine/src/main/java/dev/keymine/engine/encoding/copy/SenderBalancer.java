@@ -49,8 +49,9 @@ public final class SenderBalancer {
     for (int position = 0; position < senderIds.length; position++) {
       if (senderIds[position] == null) {
         senderIds[position] =
-            assignRows(inventory.getHolderIds(position), layout.countRowsAt(position));
+            assignRows(inventory.listSenderIds(position), layout.countRowsAt(position));
       }
+      inventory.listSenderIds(position).forEach(id -> rowCountByWorker.putIfAbsent(id, 0L));
     }
     double meanTime =
         rowCountByWorker.values().stream().mapToLong(Long::longValue).sum()
@@ -61,7 +62,27 @@ public final class SenderBalancer {
             .collect(Collectors.toSet());
     moveSegments(senderIds, overloadedIds, meanTime, /* maxTargetTime= */ meanTime);
     moveSegments(senderIds, overloadedIds, meanTime, /* maxTargetTime= */ Double.MAX_VALUE);
+    fillIdleHolders(senderIds, meanTime);
     return senderIds;
+  }
+
+  /** Moves segments to the holders that send far less than the mean, such as new workers. */
+  private void fillIdleHolders(String[] senderIds, double meanTime) {
+    Set<String> idleIds =
+        rowCountByWorker.keySet().stream()
+            .filter(id -> estimateTime(id, 0) < meanTime / TOLERATED_IMBALANCE)
+            .collect(Collectors.toSet());
+    for (int position = 0; position < senderIds.length; position++) {
+      long rowCount = layout.countRowsAt(position);
+      List<String> targetIds =
+          inventory.listSenderIds(position).stream()
+              .filter(id -> idleIds.contains(id) && estimateTime(id, rowCount) <= meanTime)
+              .toList();
+      if (!targetIds.isEmpty() && estimateTime(senderIds[position], 0) > meanTime) {
+        rowCountByWorker.merge(senderIds[position], -rowCount, Long::sum);
+        senderIds[position] = assignRows(targetIds, rowCount);
+      }
+    }
   }
 
   private void moveSegments(
@@ -72,7 +93,7 @@ public final class SenderBalancer {
         long rowCount = layout.countRowsAt(position);
         rowCountByWorker.merge(senderId, -rowCount, Long::sum);
         Stream<String> targetIds =
-            inventory.getHolderIds(position).stream()
+            inventory.listSenderIds(position).stream()
                 .filter(id -> estimateTime(id, 0) <= maxTargetTime);
         senderIds[position] =
             assignRows(Stream.concat(Stream.of(senderId), targetIds).toList(), rowCount);

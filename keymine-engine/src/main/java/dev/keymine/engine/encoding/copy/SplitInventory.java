@@ -6,6 +6,7 @@ import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,23 +26,32 @@ public final class SplitInventory {
   private final List<Set<String>> holdersByPosition;
   private final BitSet copiedPositions = new BitSet();
   private final Map<String, String> hostsByWorker = new HashMap<>();
-  private final boolean hasSeveralHosts;
+  private final int hostCount;
+  private final Set<String> stayingIds = new TreeSet<>();
 
   /** Takes each worker for a host of its own. */
   public SplitInventory(SegmentLayout layout, Map<String, StoredSplits> splitsByWorker) {
-    this(layout, splitsByWorker, UnaryOperator.identity());
+    this(layout, splitsByWorker, UnaryOperator.identity(), Set.of());
   }
 
-  /** {@code getHost} returns a name that the workers of one machine share. */
+  /**
+   * Creates the inventory of the workers that have answered.
+   *
+   * @param getHost returns a name that the workers of one machine share
+   * @param drainingIds the workers that may stop at any time
+   */
   public SplitInventory(
       SegmentLayout layout,
       Map<String, StoredSplits> splitsByWorker,
-      UnaryOperator<String> getHost) {
+      UnaryOperator<String> getHost,
+      Set<String> drainingIds) {
     this.layout = layout;
     holdersByPosition =
         Stream.<Set<String>>generate(TreeSet::new).limit(layout.getSegmentCount()).toList();
     splitsByWorker.keySet().forEach(id -> hostsByWorker.put(id, getHost.apply(id)));
-    hasSeveralHosts = Set.copyOf(hostsByWorker.values()).size() > 1;
+    hostCount = Set.copyOf(hostsByWorker.values()).size();
+    stayingIds.addAll(splitsByWorker.keySet());
+    stayingIds.removeAll(drainingIds);
     splitsByWorker.forEach((workerId, splits) -> {
       splitIdsByWorker.put(workerId, Set.copyOf(splits.splitIds()));
       for (int splitId : splits.splitIds()) {
@@ -68,13 +79,40 @@ public final class SplitInventory {
     return holdersByPosition.get(position);
   }
 
+  /** Returns the workers that answered and are not draining. */
+  public Set<String> getStayingIds() {
+    return stayingIds;
+  }
+
+  List<String> listStayingHolderIds(int position) {
+    return getHolderIds(position).stream().filter(stayingIds::contains).toList();
+  }
+
+  /** Returns the staying holders of the segment at {@code position}, or else the draining ones. */
+  public Collection<String> listSenderIds(int position) {
+    List<String> holderIds = listStayingHolderIds(position);
+    return holderIds.isEmpty() ? getHolderIds(position) : holderIds;
+  }
+
+  /** Returns the draining workers all of whose rows are also on staying ones. */
+  public Set<String> listReplaceableIds() {
+    Set<String> workerIds = new TreeSet<>(getWorkerIds());
+    workerIds.removeAll(stayingIds);
+    for (Set<String> holderIds : holdersByPosition) {
+      if (Collections.disjoint(stayingIds, holderIds)) {
+        workerIds.removeAll(holderIds);
+      }
+    }
+    return workerIds;
+  }
+
   public boolean hasWholeShard(String workerId, int shardIndex) {
     return splitIdsByWorker.getOrDefault(workerId, Set.of()).contains(shardIndex);
   }
 
-  /** Returns the workers that have all of a shard, that of its first location first. */
+  /** Returns the staying workers that have all of a shard, that of its first location first. */
   public List<String> listWholeHolderIds(int shardIndex) {
-    return getHolderIds(layout.listPositions(shardIndex)[0]).stream()
+    return listStayingHolderIds(layout.listPositions(shardIndex)[0]).stream()
         .filter(id -> hasWholeShard(id, shardIndex))
         .sorted(Comparator.comparing(id -> !id.equals(layout.getFirstWorkerId(shardIndex))))
         .toList();
@@ -89,27 +127,33 @@ public final class SplitInventory {
     return holdersByPosition.stream().noneMatch(Set::isEmpty);
   }
 
-  /** A replica of the whole shard does not suffice, since it would double that worker's rows. */
-  boolean isProtected(int position) {
-    return isCopied(position) && isRedundant(getHolderIds(position));
-  }
-
   /** Returns whether two workers have the segment, and at least one of them as a copy. */
   boolean isCopied(int position) {
     return copiedPositions.get(position) && getHolderIds(position).size() > 1;
   }
 
-  /** Returns whether {@code holderIds} span two hosts, or are two workers of the only host. */
-  boolean isRedundant(Collection<String> holderIds) {
-    return hasSeveralHosts
-        ? holderIds.stream().map(hostsByWorker::get).distinct().count() > 1
-        : holderIds.size() > 1;
+  boolean sharesHost(String workerId, Collection<String> otherIds) {
+    return otherIds.stream()
+        .map(hostsByWorker::get)
+        .anyMatch(Predicate.isEqual(hostsByWorker.get(workerId)));
   }
 
-  /** Returns the rows whose holders are {@linkplain #isRedundant redundant}. */
-  public long countRedundantRows() {
+  /**
+   * Returns whether {@code holderIds} are over {@code lossCount} workers, on as many hosts, or else
+   * on all hosts.
+   */
+  boolean survivesLosses(Collection<String> holderIds, int lossCount) {
+    return holderIds.size() > lossCount
+        && holderIds.stream().map(hostsByWorker::get).distinct().count()
+            >= Math.min(lossCount + 1, hostCount);
+  }
+
+  /**
+   * Returns the rows whose holders {@linkplain #survivesLosses survive} {@code lossCount} losses.
+   */
+  public long countRedundantRows(int lossCount) {
     return IntStream.range(0, layout.getSegmentCount())
-        .filter(position -> isRedundant(getHolderIds(position)))
+        .filter(position -> survivesLosses(getHolderIds(position), lossCount))
         .mapToLong(layout::countRowsAt)
         .sum();
   }

@@ -23,14 +23,23 @@ public final class SegmentProtocol {
   /** Splits of one encoding on one worker. */
   public record StoredSplits(String encodingId, List<Integer> splitIds) {}
 
-  /** Makes a worker fetch a segment. The reply means that it is on disk, and verified there. */
+  /**
+   * Makes a worker fetch a segment. The reply means that it is on disk, and verified there.
+   *
+   * @param urgent whether one loss could leave its rows on no worker. Other copies have a limited
+   *     rate, and leave a part of the cache free
+   */
   public record CopySegment(
-      CopiedEncoding encoding, int segmentId, long shardRowCount, String sourceWorkerId)
+      CopiedEncoding encoding,
+      int segmentId,
+      long shardRowCount,
+      String sourceWorkerId,
+      boolean urgent)
       implements Request<Acknowledgement> {}
 
-  /** Reads a chunk of a segment, at the rate that the worker allows for copies. */
+  /** Reads a chunk of a segment for a {@link CopySegment}. */
   public record ReadSegmentChunk(
-      String encodingId, int segmentId, int chunkIndex, int firstColumnIndex)
+      String encodingId, int segmentId, int chunkIndex, int firstColumnIndex, boolean urgent)
       implements Request<SegmentChunk> {}
 
   /**

@@ -32,14 +32,20 @@ import java.util.stream.Stream;
 
 /** The worker's side of {@link SegmentProtocol}. */
 final class SegmentOperators {
-  /** What one worker sends for the copies of all jobs: a quarter of a link of 1 Gbit/s. */
+  /** What one worker sends for all copies that are not urgent: a quarter of 1 Gbit/s. */
   private static final long COPY_BYTES_PER_SECOND = 32_000_000;
 
   /** A reply ends with the column that reaches this size. */
   private static final int REPLY_BYTES = 1 << 20;
 
-  private static final JobTag COMPUTE_TAG =
+  /** A copy that is not urgent leaves this part of the cache to urgent ones and to spill files. */
+  private static final double RESERVED_CACHE_FRACTION = 0.25;
+
+  private static final JobTag COPY_TAG =
       new JobTag("segment-copies", 1, "", JobOptions.Priority.NORMAL);
+
+  private static final JobTag URGENT_COPY_TAG =
+      new JobTag("segment-copies", 1, "", JobOptions.Priority.HIGH);
 
   private final WorkerContext context;
   private final WorkerCaches caches;
@@ -91,7 +97,15 @@ final class SegmentOperators {
   }
 
   private SegmentChunk readChunk(ReadSegmentChunk request) {
-    SegmentChunk chunk = context.getCompute(COMPUTE_TAG).call(() -> packChunk(request));
+    JobTag tag = request.urgent() ? URGENT_COPY_TAG : COPY_TAG;
+    SegmentChunk chunk =
+        context
+            .computePool()
+            .getShare(tag.getAccountName(), tag.getWeight(), tag.isGuaranteed())
+            .call(() -> packChunk(request));
+    if (request.urgent()) {
+      return chunk;
+    }
     long sendNanos = TimeUnit.SECONDS.toNanos(countBytes(chunk.blocks())) / COPY_BYTES_PER_SECOND;
     long nowNanos = System.nanoTime();
     long startNanos = nextSendNanos.getAndUpdate(next -> Math.max(next, nowNanos) + sendNanos);
@@ -137,6 +151,8 @@ final class SegmentOperators {
   private StoredSegment downloadSegment(CopySegment request, BlockStore store) {
     long firstRow = SplitIds.getFirstRow(request.segmentId(), request.shardRowCount());
     long endRow = firstRow + SplitIds.countRows(request.segmentId(), request.shardRowCount());
+    long reservedBytes =
+        request.urgent() ? 0 : (long) (context.config().cacheBytes() * RESERVED_CACHE_FRACTION);
     IntStream.Builder chunkRowCounts = IntStream.builder();
     List<BlockStore.Block[]> blocksByChunk = new ArrayList<>();
     for (long nextRow = firstRow; nextRow < endRow; ) {
@@ -152,7 +168,8 @@ final class SegmentOperators {
                         request.encoding().id(),
                         request.segmentId(),
                         blocksByChunk.size(),
-                        blocks.size()));
+                        blocks.size(),
+                        request.urgent()));
         // A source that has encoded its shard again may have other chunks.
         if (chunk.firstRow() != nextRow
             || nextRow + chunk.rowCount() > endRow
@@ -164,7 +181,7 @@ final class SegmentOperators {
                       request.sourceWorkerId(), chunk.firstRow(), chunk.rowCount(), nextRow));
         }
         rowCount = chunk.rowCount();
-        caches.segments().freeSpace(countBytes(chunk.blocks()));
+        caches.segments().freeSpace(countBytes(chunk.blocks()) + reservedBytes);
         for (int i = 0; i < chunk.blocks().size(); i++) {
           blocks.add(store.appendVerified(chunk.blocks().get(i), chunk.checksums()[i]));
         }

@@ -1,0 +1,255 @@
+package dev.keymine.server;
+
+import static dev.keymine.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.api.JobProgress;
+import dev.keymine.common.Futures;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.search.DiscoveryJob;
+import dev.keymine.server.node.WorkerNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A worker that gets a notice hands over what only it has, and reports that it is leaving. */
+@Timeout(120)
+class WorkerDepartureTest {
+  private static final int WORKER_COUNT = 3;
+
+  /** Exceeds the test's timeout, so only a release can end the wait. */
+  private static final Duration GRACE_PERIOD = Duration.ofHours(1);
+
+  @TempDir Path directory;
+  private final CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+  private final Queue<List<String>> unreachableShards = new ConcurrentLinkedQueue<>();
+  private TestApi api;
+  private TestCluster cluster;
+
+  /** Blocks the search after the encoding until {@link #resumed} completes. */
+  private final class PausingListener implements JobListener {
+    private final JobListener host;
+
+    PausingListener(JobListener host) {
+      this.host = host;
+    }
+
+    @Override
+    public List<WorkerCapacity> listLiveWorkers() {
+      return host.listLiveWorkers();
+    }
+
+    @Override
+    public void reportProgress(JobProgress progress) {
+      unreachableShards.add(progress.unreachableShards());
+      host.reportProgress(progress);
+    }
+
+    @Override
+    public void reportReleasedWorkers(Set<String> workerIds) {
+      host.reportReleasedWorkers(workerIds);
+    }
+
+    @Override
+    public boolean needsRanking() {
+      return Futures.await(resumed.copy());
+    }
+  }
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new TestCluster(directory, 1, WORKER_COUNT);
+    api = new TestApi(cluster);
+    cluster.setRunner((context, specification, listener) ->
+        DiscoveryJob.runJob(context, specification, new PausingListener(listener)));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    api.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesAJobDuringWhichEveryWorkerIsReplaced(boolean keepsIds) throws Exception {
+    String jobPath = submitJob();
+    for (int i = 0; i < WORKER_COUNT; i++) {
+      replaceWorker("worker-" + i, (keepsIds ? "worker-" : "new-") + i);
+      assertThat(api.getJson(jobPath).get("state").asText()).isIn("queued", "running");
+    }
+    resumed.complete(true);
+    assertThat(api.awaitResult(jobPath).lines())
+        .containsExactlyInAnyOrderElementsOf(listExpectedItems());
+    assertThat(unreachableShards).allMatch(List::isEmpty);
+  }
+
+  @Test
+  void movesADriverToTheNewestWorker() throws Exception {
+    String jobPath = submitJob();
+    waitUntil(() -> !unreachableShards.isEmpty());
+    Files.createDirectories(cluster.getDataRoot("worker-9"));
+    cluster.startWorker("worker-9");
+    cluster.waitForLiveWorkers(WORKER_COUNT + 1);
+    cluster.getWorker(api.getJson(jobPath).get("driver_worker").asText()).handOver(GRACE_PERIOD);
+    assertThat(api.getJson(jobPath).get("driver_worker").asText()).isEqualTo("worker-9");
+  }
+
+  @Test
+  void handsOverTwoWorkersAtOnce() throws Exception {
+    String jobPath = submitJob();
+    List<String> workerIds = List.of("worker-0", "worker-1");
+    Futures.runForEach(workerIds, 2, id -> cluster.getWorker(id).handOver(GRACE_PERIOD));
+    workerIds.forEach(cluster::stopWorker);
+    resumed.complete(true);
+    assertThat(api.awaitResult(jobPath).lines())
+        .containsExactlyInAnyOrderElementsOf(listExpectedItems());
+    assertThat(unreachableShards).allMatch(List::isEmpty);
+  }
+
+  @Test
+  void leavesAfterTheGracePeriodIfNoWorkerCanTakeOver() throws Exception {
+    String jobPath = submitJob();
+    waitUntil(() -> !unreachableShards.isEmpty());
+    Futures.runForEach(
+        List.of("worker-0", "worker-1", "worker-2"),
+        WORKER_COUNT,
+        id -> cluster.getWorker(id).handOver(Duration.ofSeconds(2)));
+    assertThat(api.getJson(jobPath).get("state").asText()).isIn("queued", "running");
+    assertThat(cluster.getLeader().listWorkers()).allMatch(worker -> worker.draining());
+  }
+
+  @Test
+  void keepsAnUploadWhileEveryWorkerIsReplaced() throws Exception {
+    byte[] content = "id,zip\n1,10\n2,10\n".getBytes(StandardCharsets.UTF_8);
+    TestApi.requireBody(
+        api.sendBytes(
+            "POST",
+            "/uploads?snapshot=orders&file_name=a.csv&size_bytes=" + content.length,
+            content,
+            cluster.getAdminToken()));
+    for (int i = 0; i < WORKER_COUNT; i++) {
+      replaceWorker("worker-" + i, "new-" + i);
+    }
+    resumed.complete(true);
+    assertThat(api.awaitResult(api.submitJob("{'snapshot': 'orders'}", cluster.getAdminToken())))
+        .contains("UCC 0");
+  }
+
+  @Test
+  void releasesAnIdleWorkerWithOrWithoutALeader() {
+    cluster.getWorker("worker-0").handOver(GRACE_PERIOD);
+    assertThat(cluster.getLeader().listWorkers())
+        .extracting(worker -> worker.draining())
+        .containsExactly(true, false, false);
+    cluster.stopCoordinator("coordinator-0");
+    cluster.getWorker("worker-1").handOver(GRACE_PERIOD);
+  }
+
+  @Test
+  void takesWorkAgainAfterARestart() {
+    cluster.getWorker("worker-0").handOver(GRACE_PERIOD);
+    cluster.stopWorker("worker-0");
+    cluster.startWorker("worker-0");
+    waitUntil(() ->
+        cluster.getLeader().listWorkers().stream()
+            .allMatch(worker -> worker.alive() && !worker.draining()));
+  }
+
+  @Test
+  void isAliveButNotReadyWhileItLeaves() throws Exception {
+    WorkerNode worker = cluster.getWorker("worker-0");
+    int port = worker.serveMonitoring(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    waitUntil(() -> fetchPath(port, "/ready").statusCode() == 200);
+    assertThat(fetchPath(port, "/metrics").body())
+        .contains(
+            "keymine_worker_ready 1", "keymine_worker_sent_bytes_total", "jvm_memory_used_bytes");
+    worker.handOver(GRACE_PERIOD);
+    assertThat(fetchPath(port, "/health").statusCode()).isEqualTo(200);
+    assertThat(fetchPath(port, "/ready").statusCode()).isEqualTo(503);
+    assertThat(fetchPath(port, "/metrics").body()).contains("keymine_worker_leaving 1");
+    assertThat(fetchPath(port, "/other").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void isNotReadyWithoutALeader() {
+    int port =
+        cluster
+            .getWorker("worker-0")
+            .serveMonitoring(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    waitUntil(() -> fetchPath(port, "/ready").statusCode() == 200);
+    cluster.stopCoordinator("coordinator-0");
+    waitUntil(() -> fetchPath(port, "/ready").statusCode() == 503);
+    assertThat(fetchPath(port, "/health").body()).contains("No leader");
+  }
+
+  private static List<String> listExpectedItems() {
+    return List.of("UCC 0", "FD 0->1", "FD 0->2", "FD 2->1");
+  }
+
+  /** Only the last shard refutes {@code zip -> city}. */
+  private String submitJob() throws Exception {
+    for (int i = 0; i < WORKER_COUNT; i++) {
+      int shardIndex = i;
+      Files.writeString(
+          cluster.getDataRoot("worker-" + i).resolve(i + ".csv"),
+          IntStream.range(100 * i, 100 * i + 100)
+              .mapToObj(id ->
+                  "%d,%d,c%d\n"
+                      .formatted(id, id % 5, id % (shardIndex == WORKER_COUNT - 1 ? 10 : 5)))
+              .collect(Collectors.joining("", "id,zip,city\n", "")));
+    }
+    api.sendAsAdmin(
+        "POST", "/snapshots", "{'name': 'orders', 'path': '*.csv', 'expect_shards': 3}");
+    return api.submitJob("{'snapshot': 'orders'}", cluster.getAdminToken());
+  }
+
+  /** The successor has an empty disk, and no shard files. */
+  private void replaceWorker(String workerId, String successorId) throws IOException {
+    cluster.getWorker(workerId).handOver(GRACE_PERIOD);
+    cluster.stopWorker(workerId);
+    for (String name :
+        List.of("data/" + workerId, "state/" + workerId, "state/" + workerId + "-uploads")) {
+      if (Files.exists(directory.resolve(name))) {
+        Files.move(directory.resolve(name), directory.resolve(name + ".lost"));
+      }
+    }
+    Files.createDirectories(cluster.getDataRoot(successorId));
+    cluster.startWorker(successorId);
+    waitUntil(() ->
+        cluster.getLeader().listWorkers().stream()
+            .anyMatch(
+                worker -> worker.id().equals(successorId) && worker.alive() && !worker.draining()));
+  }
+
+  private static HttpResponse<String> fetchPath(int port, String path) {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return Futures.await(
+          client.sendAsync(
+              HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build(),
+              HttpResponse.BodyHandlers.ofString()));
+    }
+  }
+}
