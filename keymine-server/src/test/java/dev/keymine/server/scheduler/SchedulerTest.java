@@ -362,7 +362,7 @@ class SchedulerTest {
             JobViews.createEmptyStatistics(5));
     sendHeartbeat(
         state.findRegistration("worker-0"),
-        List.of(new Heartbeat.Driver(getJob().getDriverId(), progress)));
+        List.of(new Heartbeat.Driver(getJob().getDriverId(), progress, List.of())));
     scheduler.runRound(0);
   }
 
