@@ -33,21 +33,42 @@ public final class SetSelection {
 
   /** Selects the sets of {@code parent} that contain {@code column}, or those that lack it. */
   public void selectMatching(SetSelection parent, int column, boolean contained) {
-    matrix = parent.matrix;
     ensureCapacity(parent.length);
+    matrix = parent.matrix;
+    length = filterBlocks(parent, 0, parent.length, column, contained, 0);
+  }
+
+  void clear() {
+    length = 0;
+  }
+
+  /** Adds the sets that contain {@code column} from a range of the blocks of {@code parent}. */
+  void appendContaining(SetSelection parent, int startBlock, int endBlock, int column) {
+    int capacity = length + 2 * (endBlock - startBlock);
+    if (blocks.length < capacity) {
+      blocks = Arrays.copyOf(blocks, capacity + capacity / 2);
+    }
+    matrix = parent.matrix;
+    length = filterBlocks(parent, 2 * startBlock, 2 * endBlock, column, true, length);
+  }
+
+  /** Writes the matching blocks from {@code targetStart} on, and returns their end. */
+  private int filterBlocks(
+      SetSelection parent, int start, int end, int column, boolean contained, int targetStart) {
     long[] setsByBit = matrix.setsByBit;
     long[] source = parent.blocks;
     long[] target = blocks;
     int offset = column * matrix.blockCount;
     long inversion = contained ? 0 : -1;
-    int end = 0;
-    for (int i = 0; i < parent.length; i += 2) {
-      long matching = source[i + 1] & (setsByBit[offset + (int) source[i]] ^ inversion);
-      target[end] = source[i];
-      target[end + 1] = matching;
-      end += (int) ((matching | -matching) >>> 62) & 2;
+    int targetEnd = targetStart;
+    for (int i = start; i < end; i += 2) {
+      long block = source[i];
+      long matching = source[i + 1] & (setsByBit[offset + (int) block] ^ inversion);
+      target[targetEnd] = block;
+      target[targetEnd + 1] = matching;
+      targetEnd += (int) ((matching | -matching) >>> 62) & 2;
     }
-    length = end;
+    return targetEnd;
   }
 
   /** Selects the sets of {@code source} that lack at most one of {@code columns}. */
@@ -120,23 +141,30 @@ public final class SetSelection {
   }
 
   /**
-   * Removes from {@code mask} what a selected superset of {@code query} lacks.
+   * Removes from {@code mask} what a superset of {@code query} lacks, among the blocks from number
+   * {@code startBlock} on. Returns false once nothing is left.
    *
    * @param columns has {@link #FILTER_COLUMN_COUNT} members of the query from index {@code first}
+   * @param recent receives the supersets that removed something
    */
-  void intersectSupersets(long[] query, int[] columns, int first, long[] mask) {
-    for (int i = 0; i < length; i += 2) {
+  boolean intersectSupersets(
+      int startBlock, long[] query, int[] columns, int first, long[] mask, RecentSupersets recent) {
+    for (int i = 2 * startBlock; i < length; i += 2) {
       int block = (int) blocks[i];
       long matching = blocks[i + 1] & matchSixColumns(block, columns, first);
       matching &= matchSixColumns(block, columns, first + 6);
       for (; matching != 0; matching &= matching - 1) {
         int index = block * Long.SIZE + Long.numberOfTrailingZeros(matching);
-        if (SetList.countMissing(matrix.sets, index, query) == 0
-            && !SetList.retainMembers(matrix.sets, index, mask)) {
-          return;
+        if (SetList.countMissing(matrix.sets, index, mask) > 0
+            && SetList.countMissing(matrix.sets, index, query) == 0) {
+          recent.addSet(matrix.sets, index);
+          if (!SetList.retainMembers(matrix.sets, index, mask)) {
+            return false;
+          }
         }
       }
     }
+    return true;
   }
 
   private long matchSixColumns(int block, int[] columns, int first) {
@@ -187,6 +215,26 @@ public final class SetSelection {
       }
     }
     return (int) best;
+  }
+
+  /**
+   * As {@link #findSmallestEdge}, after it has returned {@code previousEdge} for the same {@code
+   * allowed} columns and a superset of {@code rhs}. It usually stops at a later set of that size.
+   */
+  public int findNextEdge(int previousEdge, long[] allowed, long[] rhs) {
+    int size = SetList.countMissing(matrix.sets, previousEdge, allowed);
+    int startBlock =
+        SetSorter.findFirst(0, getBlockCount(), i -> blocks[2 * i] >= previousEdge / Long.SIZE);
+    for (int i = 2 * startBlock; i < length; i += 2) {
+      for (long rest = blocks[i + 1]; rest != 0; rest &= rest - 1) {
+        int index = (int) blocks[i] * Long.SIZE + Long.numberOfTrailingZeros(rest);
+        if (SetList.countMissing(matrix.sets, index, allowed) == size
+            && SetList.countMissing(matrix.sets, index, rhs) > 0) {
+          return index;
+        }
+      }
+    }
+    return findSmallestEdge(allowed, rhs);
   }
 
   private void ensureCapacity(int capacity) {

@@ -7,13 +7,19 @@ import java.util.Arrays;
 /**
  * Finds what the agree sets of a selection, the targets, refute for each of many left-hand sides,
  * the queries. The queries are sorted, so each reuses the selections of its predecessor for the
- * highest bits, which they share.
+ * highest bits, which they share. A selection is only built as far as the queries read it, since
+ * most of them stop at their first few supersets.
  */
 public final class SupersetJoin {
   private static final int SLICE_SIZE = 1 << 11;
 
   /** A selection is built if this many further queries can use it. */
   private static final int MIN_SHARING_QUERY_COUNT = 4;
+
+  /** A selection grows by at least this many blocks of its parent. */
+  private static final int MIN_EXTENSION_BLOCK_COUNT = 64;
+
+  private static final int COMPLETE = -1;
 
   private final long[][] queries;
   private final long[][] masks;
@@ -26,6 +32,14 @@ public final class SupersetJoin {
   /** Element n has the targets that contain the first n of {@link #bits}. */
   private final SetSelection[] selections;
 
+  /** For each selection, how many blocks of the previous one it has read, or {@link #COMPLETE}. */
+  private final int[] readBlockCounts;
+
+  private final RecentSupersets recent;
+
+  /** The index of the last selection that holds for the current query. */
+  private int depth;
+
   private SupersetJoin(long[][] queries, long[][] masks, SetSelection targets) {
     this.queries = queries;
     this.masks = masks;
@@ -34,6 +48,9 @@ public final class SupersetJoin {
     bits = new int[queries.length * Long.SIZE + SetSelection.FILTER_COLUMN_COUNT];
     selections = new SetSelection[bits.length];
     selections[0] = targets;
+    readBlockCounts = new int[bits.length];
+    readBlockCounts[0] = COMPLETE;
+    recent = new RecentSupersets(queries.length);
   }
 
   /** Removes from the ascending {@code items} the right-hand sides that no target refutes. */
@@ -52,33 +69,74 @@ public final class SupersetJoin {
   }
 
   private void intersectMasks(int start, int end, Compute.TaskGroup tasks) {
-    int depth = 0;
-    for (int index = start; index < end && !tasks.hasFailed(); index++) {
+    int searchedIndex = start;
+    for (int index = start; index < end; index++) {
       for (int w = 0; w < mask.length; w++) {
         query[w] = queries[w][index];
         mask[w] = masks[w][index];
       }
-      int bitCount = listBits();
-      depth = Math.min(depth, countSharedBits(Math.max(start, index - 1)));
-      int sharedCount = countSharedBits(Math.min(index + MIN_SHARING_QUERY_COUNT, end - 1));
-      for (; depth < Math.min(sharedCount, bitCount - 1); depth++) {
-        if (selections[depth + 1] == null) {
-          selections[depth + 1] = new SetSelection();
+      if (recent.intersectSupersets(query, mask)) {
+        if (tasks.hasFailed()) {
+          return;
         }
-        selections[depth + 1].selectMatching(selections[depth], bits[depth], true);
-      }
-      if (bitCount > 0) {
-        selections[depth].intersectSupersets(query, bits, depth, mask);
-      }
-      for (int w = 0; w < mask.length; w++) {
-        // Every target contains the empty query, and lacks the key bit.
-        long unrefuted =
-            bitCount > 0
-                ? mask[w]
-                : selections[0].intersectMatching(ItemBlock.KEY_BIT, false, w, mask[w]);
-        masks[w][index] &= ~unrefuted;
+        searchTargets(searchedIndex, Math.min(index + MIN_SHARING_QUERY_COUNT, end - 1));
+        searchedIndex = index;
+        for (int w = 0; w < mask.length; w++) {
+          masks[w][index] &= ~mask[w];
+        }
       }
     }
+  }
+
+  /**
+   * Removes from {@link #mask} what a superset of {@link #query} lacks.
+   *
+   * @param previousIndex the query of the last call
+   * @param laterIndex selections are built for the bits that this query has too
+   */
+  private void searchTargets(int previousIndex, int laterIndex) {
+    int bitCount = listBits();
+    if (bitCount == 0) {
+      // Every target contains the empty query, and lacks the key bit.
+      for (int w = 0; w < mask.length; w++) {
+        mask[w] = selections[0].intersectMatching(ItemBlock.KEY_BIT, false, w, mask[w]);
+      }
+      return;
+    }
+    depth = Math.min(depth, countSharedBits(previousIndex));
+    int sharedCount = Math.min(countSharedBits(laterIndex), bitCount - 1);
+    while (depth < sharedCount) {
+      depth++;
+      if (selections[depth] == null) {
+        selections[depth] = new SetSelection();
+      }
+      selections[depth].clear();
+      readBlockCounts[depth] = 0;
+    }
+    SetSelection targets = selections[depth];
+    int startBlock = 0;
+    while ((startBlock < targets.getBlockCount() || extendSelection(depth))
+        && targets.intersectSupersets(startBlock, query, bits, depth, mask, recent)) {
+      startBlock = targets.getBlockCount();
+    }
+  }
+
+  /** Adds some blocks to a selection, or returns false if it is complete. */
+  private boolean extendSelection(int depth) {
+    SetSelection selection = selections[depth];
+    int blockCount = selection.getBlockCount();
+    while (readBlockCounts[depth] != COMPLETE && selection.getBlockCount() == blockCount) {
+      SetSelection parent = selections[depth - 1];
+      int start = readBlockCounts[depth];
+      if (start < parent.getBlockCount() || extendSelection(depth - 1)) {
+        int end = Math.min(parent.getBlockCount(), start + start / 2 + MIN_EXTENSION_BLOCK_COUNT);
+        selection.appendContaining(parent, start, end, bits[depth - 1]);
+        readBlockCounts[depth] = end;
+      } else {
+        readBlockCounts[depth] = COMPLETE;
+      }
+    }
+    return selection.getBlockCount() > blockCount;
   }
 
   /** Counts the members of the query above the highest bit in which query {@code index} differs. */

@@ -228,11 +228,16 @@ public final class CandidateEnumerator {
         return;
       }
       long[][] sets = node.lists[0].getSets();
-      int edge;
+      int edge = 0;
+      boolean allowedChanged = true;
       do {
         // The right-hand sides that this set refutes need a column that it lacks.
-        edge = node.lists[0].findSmallestEdge(node.allowed, node.rhs);
+        edge =
+            allowedChanged
+                ? node.lists[0].findSmallestEdge(node.allowed, node.rhs)
+                : node.lists[0].findNextEdge(edge, node.allowed, node.rhs);
         boolean shared = isWorthSharing(node, edge);
+        allowedChanged = shared;
         for (int w = 0; w < wordCount; w++) {
           node.childAllowed[w] = node.allowed[w] & sets[w][edge];
           node.childRhs[w] = shared ? node.rhs[w] : node.rhs[w] & ~sets[w][edge];
