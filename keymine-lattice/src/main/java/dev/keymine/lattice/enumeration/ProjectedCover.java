@@ -48,8 +48,10 @@ final class ProjectedCover {
 
   private int setCount;
 
-  /** All bits if the right-hand sides are those of the first word, and otherwise none. */
-  private long firstWordRhs;
+  private int rhsWord;
+
+  /** The right-hand sides that this LHS may yet determine with further columns. */
+  private long rhs;
 
   /** The number of words that have allowed columns. */
   private int wordCount;
@@ -74,7 +76,8 @@ final class ProjectedCover {
     System.arraycopy(words, 0, root.sets, 0, words.length);
     System.arraycopy(region.required().words(), 0, root.lhs, 0, words.length);
     System.arraycopy(region.allowed().words(), 0, root.allowed, 0, words.length);
-    root.firstWordRhs = rhsWord == 0 ? -1 : 0;
+    root.rhsWord = rhsWord;
+    root.rhs = rhs;
     root.lhsSize = region.required().size();
     root.setCount = containing.size();
     root.refutedRhs = new long[root.setCount];
@@ -91,7 +94,7 @@ final class ProjectedCover {
   }
 
   /**
-   * Becomes the evaluated projection for the LHS of {@code parent} with its column number {@code
+   * Becomes the projection for the LHS of {@code parent} with its column number {@code
    * columnIndex}, and returns the work done, in visits of a set.
    */
   long projectParent(ProjectedCover parent, int columnIndex, int[] indexBuffer) {
@@ -102,20 +105,43 @@ final class ProjectedCover {
     }
     lhs[column >>> 6] |= 1L << column;
     lhsSize = parent.lhsSize + 1;
-    firstWordRhs = parent.firstWordRhs;
+    rhsWord = parent.rhsWord;
+    rhs = parent.subtreeRhs[columnIndex];
     wordCount = (column >>> 6) + 1;
-    long rhs = inheritColumns(parent, columnIndex);
+    inheritColumns(parent, columnIndex);
     setCount = 0;
     for (int start = 0; start < parent.setCount; start += SLICE_SIZE) {
       int end = Math.min(start + SLICE_SIZE, parent.setCount);
       appendSets(parent, indexBuffer, parent.selectSets(start, end, column, rhs, indexBuffer));
     }
-    return NODE_WORK + parent.setCount + evaluateColumns();
+    return NODE_WORK + parent.setCount;
   }
 
-  private long inheritColumns(ProjectedCover parent, int columnIndex) {
+  int getSetCount() {
+    return setCount;
+  }
+
+  long getRefutedRhs(int setIndex) {
+    return refutedRhs[setIndex];
+  }
+
+  long getOpenRhs(int columnIndex) {
+    return openRhs[columnIndex];
+  }
+
+  /** Returns the bitmap of the sets that contain a column. There must be at most 64 sets. */
+  long findContainingSets(int columnIndex) {
+    int column = columns[columnIndex];
+    long[] words = sets[column >>> 6];
+    long containing = 0;
+    for (int i = setCount - 1; i >= 0; i--) {
+      containing = 2 * containing + (words[i] >>> column & 1);
+    }
+    return containing;
+  }
+
+  private void inheritColumns(ProjectedCover parent, int columnIndex) {
     reserveColumns(columnIndex);
-    long rhs = parent.subtreeRhs[columnIndex];
     int count = 0;
     for (int i = 0; i < columnIndex; i++) {
       int column = parent.columns[i];
@@ -128,7 +154,6 @@ final class ProjectedCover {
       count += (int) kept;
     }
     columnCount = count;
-    return rhs;
   }
 
   /** Lists the sets of a range that contain {@code column} and refute some of {@code rhs}. */
@@ -175,17 +200,18 @@ final class ProjectedCover {
     setCount = last + 1;
   }
 
-  private long evaluateColumns() {
+  /** Computes the masks of each column after a projection, and returns the work done. */
+  long evaluateColumns() {
     findRefutedPrefixes();
     // A table has at most half as many entries as there are sets.
     int maxGroupSize =
         setCount < MIN_GROUPED_SET_COUNT
             ? 1
             : Math.min(MAX_GROUP_SIZE, 30 - Integer.numberOfLeadingZeros(setCount));
-    int firstWordCount = Long.bitCount(allowed[0]);
     long work = 4L * setCount + (long) COLUMN_WORK * columnCount;
     for (int i = 0; i < columnCount; ) {
-      int groupSize = Math.max(1, Math.min(firstWordCount - i, maxGroupSize));
+      int groupSize =
+          Math.min(Long.bitCount(allowed[columns[i] >>> 6] >>> columns[i]), maxGroupSize);
       if (groupSize == 1) {
         evaluateColumn(i);
       } else {
@@ -208,21 +234,30 @@ final class ProjectedCover {
    */
   private void findRefutedPrefixes() {
     long[] refutedByLength = subtreeRhs;
-    long[] firstWords = sets[0];
+    long allowedRhs = allowed[rhsWord] & rhs;
+    long[] rhsWords = sets[rhsWord];
     for (int i = 0; i < setCount; i++) {
-      int length = ColumnSet.countLeadingMembers(firstWords[i], allowed[0]);
-      for (int w = 1; w < wordCount && (allowed[w - 1] & ~sets[w - 1][i]) == 0; w++) {
-        length += ColumnSet.countLeadingMembers(sets[w][i], allowed[w]);
+      refutedByLength[countLeadingColumns(i, 0)] |= refutedRhs[i];
+      if (allowedRhs != 0) {
+        // The first right-hand side that the set lacks is in no LHS of itself.
+        long missing = Long.lowestOneBit(allowedRhs & ~rhsWords[i]);
+        refutedByLength[countLeadingColumns(i, missing)] |= missing;
       }
-      refutedByLength[length] |= refutedRhs[i];
-      // The first column that the set lacks is in no LHS of itself.
-      long missing = Long.lowestOneBit(allowed[0] & ~firstWords[i]);
-      refutedByLength[ColumnSet.countLeadingMembers(firstWords[i] | missing, allowed[0])] |=
-          missing & firstWordRhs;
     }
     for (int i = columnCount - 1; i > 0; i--) {
       refutedByLength[i] |= refutedByLength[i + 1];
     }
+  }
+
+  /** Counts the allowed columns below the first that a set with {@code addedRhs} lacks. */
+  private int countLeadingColumns(int setIndex, long addedRhs) {
+    long word = sets[0][setIndex] | (rhsWord == 0 ? addedRhs : 0);
+    int count = ColumnSet.countLeadingMembers(word, allowed[0]);
+    for (int w = 1; w < wordCount && (allowed[w - 1] & ~word) == 0; w++) {
+      word = sets[w][setIndex] | (rhsWord == w ? addedRhs : 0);
+      count += ColumnSet.countLeadingMembers(word, allowed[w]);
+    }
+    return count;
   }
 
   private void evaluateColumn(int columnIndex) {
@@ -239,11 +274,12 @@ final class ProjectedCover {
     classifyRhs(columnIndex, refutedWith, refutedWithout);
   }
 
-  /** Evaluates several columns of the first word in one pass, through a table of their subsets. */
+  /** Evaluates several columns of one word in one pass, through a table of their subsets. */
   private void evaluateGroup(int firstIndex, int groupSize) {
+    int w = columns[firstIndex] >>> 6;
     long group =
-        allowed[0] & -1L << columns[firstIndex] & -1L >>> ~columns[firstIndex + groupSize - 1];
-    long[] words = sets[0];
+        allowed[w] & -1L << columns[firstIndex] & -1L >>> ~columns[firstIndex + groupSize - 1];
+    long[] words = sets[w];
     long[] refuted = refutedRhs;
     long[] table = refutedBySubset;
     table[0] = 0;

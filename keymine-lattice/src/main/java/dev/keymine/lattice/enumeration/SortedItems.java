@@ -12,7 +12,7 @@ import java.util.List;
  */
 final class SortedItems {
   /** A search compares this many items without a branch. */
-  private static final int SEARCH_STEP = 8;
+  private static final int SEARCH_STEP = 4;
 
   private final long[][] lhs;
   private long[] rhs;
@@ -36,16 +36,25 @@ final class SortedItems {
     return size;
   }
 
-  /** Appends the union of {@code prefix} and {@code column}. */
+  void truncate(int newSize) {
+    size = newSize;
+  }
+
+  /** Appends the union of {@code prefix} and {@code column}, unless {@code itemRhs} is empty. */
   void addItem(long[] prefix, int column, long itemRhs) {
     if (size == rhs.length) {
       resize(2 * size + 64);
     }
-    for (int w = 0; w < lhs.length; w++) {
-      lhs[w][size] = prefix[w];
+    // Whether itemRhs is empty is unpredictable, so a single word is written without a branch.
+    lhs[0][size] = prefix[0] | (column < Long.SIZE ? 1L << column : 0);
+    if (prefix.length > 1 && itemRhs != 0) {
+      for (int w = 1; w < prefix.length; w++) {
+        lhs[w][size] = prefix[w];
+      }
+      lhs[column >>> 6][size] |= 1L << column;
     }
-    lhs[column >>> 6][size] |= 1L << column;
-    rhs[size++] = itemRhs;
+    rhs[size] = itemRhs;
+    size += (int) ((itemRhs | -itemRhs) >>> 63);
   }
 
   /**
@@ -54,16 +63,24 @@ final class SortedItems {
    * {@code column}.
    */
   void subtractPrevious(int subsetStart, int start, int column) {
-    if (column >= Long.SIZE) {
+    if (column >= Long.SIZE - 1) {
       size = subtractSets(start, size, start, column, lhs, rhs, subsetStart, start);
       return;
     }
-    size = subtractWords(start, size, start, 1L << column, lhs[0], rhs, subsetStart, start);
+    // The items exceed every subset, so they end each search if there are enough of them.
+    if (size + SEARCH_STEP > rhs.length) {
+      resize(2 * size + SEARCH_STEP);
+    }
+    Arrays.fill(lhs[0], size, size + SEARCH_STEP, lhs[0][size - 1]);
+    size = subtractWords(start, size, start, 1L << column, lhs[0], rhs, subsetStart);
   }
 
   /**
-   * Subtracts a nonempty range of subsets from a range of items, by their first words alone. Moves
-   * the remaining items to {@code keptStart}, and returns their end.
+   * Subtracts the subsets from {@code subsetStart} on from a range of items, by their first words
+   * alone. Moves the remaining items to {@code keptStart}, and returns their end.
+   *
+   * @param subsets each with the sign of the items without {@code columnBit}. {@link #SEARCH_STEP}
+   *     consecutive ones must be at least as high as the last of those
    */
   private int subtractWords(
       int start,
@@ -72,44 +89,29 @@ final class SortedItems {
       long columnBit,
       long[] subsets,
       long[] subsetRhs,
-      int subsetStart,
-      int subsetEnd) {
+      int subsetStart) {
     long[] words = lhs[0];
     long[] masks = rhs;
-    int last = subsetEnd - 1;
     int position = subsetStart;
     int keptEnd = keptStart;
     for (int i = start; i < end; i++) {
       long word = words[i];
-      // No LHS has the key bit, so the shift makes the order signed without a loss.
-      long subset = (word ^ columnBit) >>> 1;
-      while (position + SEARCH_STEP <= last && subsets[position + SEARCH_STEP - 1] >>> 1 < subset) {
+      long subset = word ^ columnBit;
+      while (subsets[position + SEARCH_STEP - 1] < subset) {
         position += SEARCH_STEP;
       }
-      if (position + SEARCH_STEP <= last) {
-        position +=
-            countSmaller(subsets, position, subset) + countSmaller(subsets, position + 4, subset);
-      } else {
-        while (position < last && subsets[position] >>> 1 < subset) {
-          position++;
-        }
-      }
-      long found = (((subsets[position] >>> 1) ^ subset) - 1) >> 63;
+      position +=
+          (int)
+              (((subsets[position] - subset) >>> 63)
+                  + ((subsets[position + 1] - subset) >>> 63)
+                  + ((subsets[position + 2] - subset) >>> 63));
+      long found = ((subsets[position] ^ subset) - 1) >> 63;
       long remaining = masks[i] & ~(subsetRhs[position] & found);
       words[keptEnd] = word;
       masks[keptEnd] = remaining;
       keptEnd += (int) ((remaining | -remaining) >>> 63);
     }
     return keptEnd;
-  }
-
-  /** Counts those of four words that, without their lowest bit, are smaller than {@code value}. */
-  private static int countSmaller(long[] words, int start, long value) {
-    return (int)
-        ((((words[start] >>> 1) - value) >>> 63)
-            + (((words[start + 1] >>> 1) - value) >>> 63)
-            + (((words[start + 2] >>> 1) - value) >>> 63)
-            + (((words[start + 3] >>> 1) - value) >>> 63));
   }
 
   /**
@@ -130,22 +132,32 @@ final class SortedItems {
       int subsetStart =
           findFirst(0, block.size() - 1, i -> compareSubset(first, column, block.lhs(), i) <= 0);
       long[] subsetRhs = block.rhs()[rhsWord];
+      int wordEnd = findSingleWordEnd(start, end, column, block);
+      long[] subsetWords = block.lhs()[0];
       keptEnd =
-          lhs.length == 1
-              ? subtractWords(
-                  start,
-                  end,
-                  keptEnd,
-                  1L << column,
-                  block.lhs()[0],
-                  subsetRhs,
-                  subsetStart,
-                  block.size())
-              : subtractSets(
-                  start, end, keptEnd, column, block.lhs(), subsetRhs, subsetStart, block.size());
+          subtractWords(start, wordEnd, keptEnd, 1L << column, subsetWords, subsetRhs, subsetStart);
+      int tailStart = wordEnd == start ? subsetStart : block.size() - SEARCH_STEP;
+      keptEnd =
+          subtractSets(
+              wordEnd, end, keptEnd, column, block.lhs(), subsetRhs, tailStart, block.size());
       start = end;
     }
     size = keptEnd;
+  }
+
+  /** Returns the end of the first items of a range that {@link #subtractWords} can take. */
+  private int findSingleWordEnd(int start, int end, int column, ItemBlock block) {
+    if (lhs.length > 1 || block.size() < SEARCH_STEP) {
+      return start;
+    }
+    long[] subsets = block.lhs()[0];
+    long last = subsets[block.size() - 1];
+    long firstSubset = lhs[0][start] ^ 1L << column;
+    if (((subsets[0] ^ last) | (firstSubset ^ last)) < 0) {
+      return start;
+    }
+    int limit = block.size() - SEARCH_STEP;
+    return findFirst(start, end, item -> compareSubset(item, column, block.lhs(), limit) > 0);
   }
 
   /** Moves the items from {@code start} on to a block whose other RHS words are empty. */

@@ -120,6 +120,8 @@ final class SubtractionEnumerator {
   private final class Task {
     private final Compute.TaskGroup tasks;
     private final SortedItems items = new SortedItems(root.lhs.length);
+    private final BitmapEnumerator bitmapEnumerator =
+        new BitmapEnumerator(items, root.lhs.length, maxSize);
     private final int[] indexBuffer = new int[ProjectedCover.SLICE_SIZE];
 
     /** The shallowest frame that has not been forked. Those above it are never written again. */
@@ -138,6 +140,9 @@ final class SubtractionEnumerator {
       work = 0;
       visitColumn(parent, columnIndex, firstFrame);
       budget.work().addAndGet(-work);
+      if (bitmapEnumerator.isSizeLimited()) {
+        sizeLimited = true;
+      }
       emitChunk(0, new ColumnSet(parent.lhs).with(parent.columns[columnIndex]));
     }
 
@@ -149,11 +154,9 @@ final class SubtractionEnumerator {
       }
     }
 
-    /** Returns the height of the visited subtree: 0 for the column alone, and at most 2. */
+    /** Returns a bound of the visited subtree's height: 0 for the column alone, and at most 2. */
     private int visitColumn(ProjectedCover parent, int columnIndex, Frame frame) {
-      if (parent.determinedRhs[columnIndex] != 0) {
-        items.addItem(parent.lhs, parent.columns[columnIndex], parent.determinedRhs[columnIndex]);
-      }
+      items.addItem(parent.lhs, parent.columns[columnIndex], parent.determinedRhs[columnIndex]);
       if (parent.subtreeRhs[columnIndex] == 0) {
         return 0;
       }
@@ -164,6 +167,14 @@ final class SubtractionEnumerator {
         return 0;
       }
       work += frame.cover.projectParent(parent, columnIndex, indexBuffer);
+      if (frame.cover.getSetCount() <= BitmapEnumerator.MAX_SET_COUNT) {
+        boolean finished = bitmapEnumerator.tryEnumerate(frame.cover);
+        work += bitmapEnumerator.getWork();
+        if (finished) {
+          return 2;
+        }
+      }
+      work += frame.cover.evaluateColumns();
       return visitChildren(frame);
     }
 
@@ -186,7 +197,7 @@ final class SubtractionEnumerator {
         int height = visitColumn(cover, index, child);
         childHeights |= height;
         // The inherited masks have already removed what a single lower column determines.
-        if (height > 1 && start > subsetStart) {
+        if (height > 1 && start > subsetStart && items.size() > start) {
           work += 4L * (items.size() - start) + (start - subsetStart) / 2;
           items.subtractPrevious(subsetStart, start, cover.columns[index]);
         }

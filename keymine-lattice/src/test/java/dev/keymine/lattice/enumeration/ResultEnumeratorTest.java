@@ -11,15 +11,19 @@ import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.RandomSets;
 import dev.keymine.lattice.Region;
+import dev.keymine.lattice.SetList;
+import dev.keymine.lattice.SetSorter;
 import dev.keymine.lattice.enumeration.ResultEnumerator.RegionItems;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResultEnumeratorTest {
   @AutoClose private final ComputePool pool = new ComputePool(4);
@@ -101,6 +105,49 @@ class ResultEnumeratorTest {
 
     assertThat(toMap(enumerateAll(cover, new Region(empty, columns, 60), Long.MAX_VALUE)))
         .isEqualTo(Map.of(empty.with(1), key));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 65, 300})
+  void skipsAnUndeterminedRhsInAnyWord(int rhs) {
+    ColumnSet empty = ColumnSet.empty(rhs + 41);
+    ColumnSet others = empty.with(IntStream.rangeClosed(rhs + 1, rhs + 40).toArray());
+    SetList agreeSets = new SetList(empty.words().length);
+    agreeSets.add(others.words());
+    for (int column : others.toArray()) {
+      agreeSets.add(others.without(column).words());
+    }
+    NegativeCover cover = new NegativeCover(others.with(rhs));
+    cover.addAll(agreeSets.toArrays(), compute);
+
+    RegionItems items =
+        new ResultEnumerator(cover, maxRootSetCount, compute)
+            .enumerateRegion(new Region(empty, others.with(rhs), 41), _ -> 100, 1 << 16);
+
+    assertThat(items.remainingRegions()).isEmpty();
+    assertThat(toMap(ItemBlock.concatenate(empty.words().length, items.blocks())))
+        .isEqualTo(Map.of(empty.with(rhs), others));
+  }
+
+  @Test
+  void listsEveryItemOfASubtreeTooLargeForBitmaps() {
+    // Set i lacks the columns of group i, so a key has one column of each group.
+    int[] groupEnds = {1, 71, 141, 211, 213};
+    ColumnSet empty = ColumnSet.empty(213);
+    ColumnSet columns = empty.with(IntStream.range(1, 213).toArray());
+    SetList agreeSets = new SetList(empty.words().length);
+    for (int i = 1; i < groupEnds.length; i++) {
+      ColumnSet group = empty.with(IntStream.range(groupEnds[i - 1], groupEnds[i]).toArray());
+      agreeSets.add(columns.minus(group).words());
+    }
+    NegativeCover cover = new NegativeCover(empty.with(ItemBlock.KEY_BIT));
+    cover.addAll(agreeSets.toArrays(), compute);
+
+    ItemBlock keys = enumerateAll(cover, new Region(empty, columns, 4), Long.MAX_VALUE);
+
+    assertThat(keys.size()).isEqualTo(70 * 70 * 70 * 2);
+    assertThat(IntStream.range(1, keys.size()))
+        .allMatch(i -> SetSorter.compareSets(keys.lhs(), i - 1, keys.lhs(), i) < 0);
   }
 
   private ItemBlock enumerateAll(NegativeCover cover, Region region, long itemLimit) {
