@@ -16,18 +16,20 @@ public final class ResultChecksum {
   private static final long MODULUS = (1L << 61) - 1;
   private static final int POINT_COUNT = 2;
   private static final int TABLE_SIZE = 1 << Byte.SIZE;
-
-  private final int bytesPerSet;
+  private static final int LOW_BYTE_COUNT = 3;
 
   // By point, and then by the index and the value of one byte of a set.
   private final long[][] lhsProducts;
   private final long[][] rhsSums;
 
   ResultChecksum(List<int[]> classes) {
-    bytesPerSet = Math.max(1, Math.ceilDiv(classes.size(), Byte.SIZE));
+    int bytesPerSet = Blocks.getWordCount(classes.size()) * Long.BYTES;
     lhsProducts = new long[POINT_COUNT][bytesPerSet * TABLE_SIZE];
     rhsSums = new long[POINT_COUNT][bytesPerSet * TABLE_SIZE];
     for (int point = 0; point < POINT_COUNT; point++) {
+      for (int i = 0; i < bytesPerSet; i++) {
+        lhsProducts[point][i * TABLE_SIZE] = 1;
+      }
       addClass(point, ItemBlock.KEY_BIT, 0, getVariable(point, ResultItem.NO_RHS, true));
       for (int bit = 1; bit < classes.size(); bit++) {
         int[] columns = classes.get(bit);
@@ -63,37 +65,79 @@ public final class ResultChecksum {
   /** Returns the sum of the items' terms at each point. */
   long[] evaluateBlock(ItemBlock block) {
     long[] sums = new long[POINT_COUNT];
-    for (int point = 0; point < POINT_COUNT; point++) {
-      for (int i = 0; i < block.size(); i++) {
-        sums[point] = add(sums[point], evaluateItem(block, i, lhsProducts[point], rhsSums[point]));
+    // Sorted items come in runs that differ only in their low bytes, and share the other factors.
+    for (int start = 0, end; start < block.size(); start = end) {
+      end = findRunEnd(block.lhs(), start);
+      for (int point = 0; point < POINT_COUNT; point++) {
+        long term = evaluateRun(block, start, end, lhsProducts[point], rhsSums[point]);
+        sums[point] = add(sums[point], term);
       }
     }
     return sums;
   }
 
-  private long evaluateItem(ItemBlock block, int itemIndex, long[] products, long[] sums) {
-    long lhsProduct = 1;
-    long rhsSum = 0;
-    for (int word = 0; word < block.wordCount(); word++) {
-      long lhs = block.lhs()[word][itemIndex];
-      long rhs = block.rhs()[word][itemIndex];
-      long wordSum = 0;
-      int end = Math.min(bytesPerSet, (word + 1) * Long.BYTES);
-      for (int i = word * Long.BYTES; i < end; i++, lhs >>>= Byte.SIZE, rhs >>>= Byte.SIZE) {
-        lhsProduct = multiply(lhsProduct, products[i * TABLE_SIZE + (int) (lhs & 0xFF)]);
-        wordSum += sums[i * TABLE_SIZE + (int) (rhs & 0xFF)];
+  private static int findRunEnd(long[][] lhs, int start) {
+    int end = lhs[0].length;
+    for (int w = 0; w < lhs.length; w++) {
+      long[] words = lhs[w];
+      int shift = w == 0 ? LOW_BYTE_COUNT * Byte.SIZE : 0;
+      int i = start + 1;
+      while (i < end && (words[i] ^ words[start]) >>> shift == 0) {
+        i++;
       }
-      // Eight residues fit an unsigned word.
-      rhsSum = add(rhsSum, add(wordSum & MODULUS, wordSum >>> 61));
+      end = i;
     }
-    return multiply(lhsProduct, rhsSum);
+    return end;
+  }
+
+  private static long evaluateRun(
+      ItemBlock block, int start, int end, long[] products, long[] sums) {
+    long total = 0;
+    for (int w = 0; w < block.wordCount(); w++) {
+      total = add(total, sumLowTerms(block, w, start, end, products, sums));
+    }
+    for (int i = LOW_BYTE_COUNT; i < block.wordCount() * Long.BYTES; i++) {
+      int value = (int) (block.lhs()[i / Long.BYTES][start] >>> i * Byte.SIZE) & 0xFF;
+      if (value != 0) {
+        total = multiply(total, products[i * TABLE_SIZE + value]);
+      }
+    }
+    return total;
+  }
+
+  /** Sums the products of the low bytes of each LHS and word {@code w} of its RHS. */
+  private static long sumLowTerms(
+      ItemBlock block, int w, int start, int end, long[] products, long[] sums) {
+    long[] lhsWords = block.lhs()[0];
+    long[] rhsWords = block.rhs()[w];
+    int offset = w * Long.BYTES * TABLE_SIZE;
+    long total = 0;
+    for (int i = start; i < end; i++) {
+      int lhs = (int) lhsWords[i];
+      long product =
+          multiply(
+              multiply(products[lhs & 0xFF], products[TABLE_SIZE + (lhs >>> 8 & 0xFF)]),
+              products[2 * TABLE_SIZE + (lhs >>> 16 & 0xFF)]);
+      // Eight residues fit an unsigned word.
+      long rhsSum =
+          sumFourBytes(sums, offset, (int) rhsWords[i])
+              + sumFourBytes(sums, offset + 4 * TABLE_SIZE, (int) (rhsWords[i] >>> Integer.SIZE));
+      total = add(total, multiply(product, add(rhsSum & MODULUS, rhsSum >>> 61)));
+    }
+    return total;
+  }
+
+  private static long sumFourBytes(long[] sums, int offset, int bytes) {
+    return sums[offset + (bytes & 0xFF)]
+        + sums[offset + TABLE_SIZE + (bytes >>> 8 & 0xFF)]
+        + sums[offset + 2 * TABLE_SIZE + (bytes >>> 16 & 0xFF)]
+        + sums[offset + 3 * TABLE_SIZE + (bytes >>> 24)];
   }
 
   /** Extends the tables of a byte from the subsets of its lower bits to those with {@code bit}. */
   private void addClass(int point, int bit, long lhsValue, long rhsValue) {
     int start = bit / Byte.SIZE * TABLE_SIZE;
     int subsetCount = 1 << (bit % Byte.SIZE);
-    lhsProducts[point][start] = 1;
     for (int i = start; i < start + subsetCount; i++) {
       lhsProducts[point][i + subsetCount] = multiply(lhsProducts[point][i], lhsValue);
       rhsSums[point][i + subsetCount] = add(rhsSums[point][i], rhsValue);
