@@ -235,13 +235,24 @@ final class ProjectedCover {
   private void findRefutedPrefixes() {
     long[] refutedByLength = subtreeRhs;
     long allowedRhs = allowed[rhsWord] & rhs;
-    long[] rhsWords = sets[rhsWord];
-    for (int i = 0; i < setCount; i++) {
-      refutedByLength[countLeadingColumns(i, 0)] |= refutedRhs[i];
+    long[] firstWords = sets[0];
+    for (int start = 0, end; start < setCount; start = end) {
+      // Adjacent sets that are equal up to the second column that they lack have the same prefixes.
+      long lacking = allowed[0] & ~firstWords[start];
+      lacking &= lacking - 1;
+      long compared = allowed[0] & (lacking ^ (lacking - 1));
+      long refuted = refutedRhs[start];
+      end = start + 1;
+      while (end < setCount
+          && lacking != 0
+          && ((firstWords[end] ^ firstWords[start]) & compared) == 0) {
+        refuted |= refutedRhs[end++];
+      }
+      refutedByLength[countLeadingColumns(start, 0)] |= refuted;
       if (allowedRhs != 0) {
         // The first right-hand side that the set lacks is in no LHS of itself.
-        long missing = Long.lowestOneBit(allowedRhs & ~rhsWords[i]);
-        refutedByLength[countLeadingColumns(i, missing)] |= missing;
+        long missing = Long.lowestOneBit(allowedRhs & ~sets[rhsWord][start]);
+        refutedByLength[countLeadingColumns(start, missing)] |= missing;
       }
     }
     for (int i = columnCount - 1; i > 0; i--) {

@@ -110,23 +110,26 @@ class ResultEnumeratorTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 65, 300})
   void skipsAnUndeterminedRhsInAnyWord(int rhs) {
-    ColumnSet empty = ColumnSet.empty(rhs + 41);
-    ColumnSet others = empty.with(IntStream.rangeClosed(rhs + 1, rhs + 40).toArray());
+    // Nothing determines rhs or rhs + 1, although every column looks useful for both.
+    ColumnSet empty = ColumnSet.empty(rhs + 42);
+    ColumnSet others = empty.with(IntStream.range(rhs + 2, rhs + 42).toArray());
+    ColumnSet columns = others.with(rhs, rhs + 1);
     SetList agreeSets = new SetList(empty.words().length);
-    agreeSets.add(others.words());
+    agreeSets.add(others.with(rhs).words());
+    agreeSets.add(others.with(rhs + 1).words());
     for (int column : others.toArray()) {
       agreeSets.add(others.without(column).words());
     }
-    NegativeCover cover = new NegativeCover(others.with(rhs));
+    NegativeCover cover = new NegativeCover(columns);
     cover.addAll(agreeSets.toArrays(), compute);
 
     RegionItems items =
         new ResultEnumerator(cover, maxRootSetCount, compute)
-            .enumerateRegion(new Region(empty, others.with(rhs), 41), _ -> 100, 1 << 16);
+            .enumerateRegion(new Region(empty, columns, 42), _ -> 100, 1 << 16);
 
     assertThat(items.remainingRegions()).isEmpty();
     assertThat(toMap(ItemBlock.concatenate(empty.words().length, items.blocks())))
-        .isEqualTo(Map.of(empty.with(rhs), others));
+        .isEqualTo(Map.of(empty.with(rhs), others, empty.with(rhs + 1), others));
   }
 
   @Test
