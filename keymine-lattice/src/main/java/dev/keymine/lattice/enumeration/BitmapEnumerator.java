@@ -6,15 +6,16 @@ package dev.keymine.lattice.enumeration;
  * has no loop over sets. Reusable.
  *
  * <p>As in MMCS, each added column keeps its <em>critical</em> sets, which lack only that column.
- * The columns have a fixed order, so the items are ascending.
+ * The columns have a fixed order, so the items are ascending. journal/enumeration-of-hard-covers.md
+ * has the measurements.
  */
 final class BitmapEnumerator {
   static final int MAX_SET_COUNT = 2 * Byte.SIZE;
 
   /** A larger subtree is abandoned, because it can neither be forked nor stopped. */
-  private static final int MAX_EVALUATION_COUNT = 1 << 18;
+  private static final int MAX_EVALUATION_COUNT = 1 << 16;
 
-  private static final int EVALUATION_WORK = 4;
+  private static final int EVALUATION_WORK = 8;
   private static final int TABLE_SIZE = 1 << Byte.SIZE;
 
   private final SortedItems items;

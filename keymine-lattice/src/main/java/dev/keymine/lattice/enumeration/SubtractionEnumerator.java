@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * side too, Y is also a minimal extension of P. So the extensions of P that need c are those of P +
  * c, less those of P by lower columns: a merge of two sorted lists.
  *
- * <p>The subtracted items can outnumber the result exponentially, so the work has a limit.
- * journal/enumeration.md has the measurements.
+ * <p>A subtree with few sets goes to {@link BitmapEnumerator}. The subtracted items can outnumber
+ * the result exponentially, so the work has a limit. journal/enumeration.md has the measurements.
  */
 final class SubtractionEnumerator {
   /** Each time that a task has done this much work, it forks its shallowest open subtrees. */
@@ -167,7 +167,8 @@ final class SubtractionEnumerator {
         return 0;
       }
       work += frame.cover.projectParent(parent, columnIndex, indexBuffer);
-      if (frame.cover.getSetCount() <= BitmapEnumerator.MAX_SET_COUNT) {
+      // Only visitChildren forks, which bounds the items and the duration of a task.
+      if (work <= TASK_WORK && frame.cover.getSetCount() <= BitmapEnumerator.MAX_SET_COUNT) {
         boolean finished = bitmapEnumerator.tryEnumerate(frame.cover);
         work += bitmapEnumerator.getWork();
         if (finished) {
