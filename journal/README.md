@@ -34,6 +34,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [sparse-columns](sparse-columns.md) | Work that follows the rows with a value |
 | | [maximal-witnesses](maximal-witnesses.md) | Maximal witnesses, and tables with small results but large lattices |
 | | [enumeration](enumeration.md) | Enumerating the result |
+| | [enumeration-of-hard-covers](enumeration-of-hard-covers.md) | Bitmaps for small subtrees, cheaper joins, and wide tables |
 | | [cover-compaction](cover-compaction.md) | Compacting the negative cover, and a cover of 200 million sets |
 | | [pair-filtering](pair-filtering.md) | Filtering row pairs (*removed:* the trie and the pair scan) |
 | | [join-validation](join-validation.md) | Hash joins instead of the prefix trie (*removed:* both) |

@@ -68,8 +68,8 @@ would make workers exchange their output, and would tie each region to the survi
 
 Seed 3 takes 96 million nodes, 4.2 billion tests of a set and 1.1 billion copies. A loop that only filters words took 0.6 ns a step on
 the same cores, so these steps alone would take 3 to 4 s. The profile is flat: merging 20%, selecting 16%, projecting 12%, and the
-rest in loops of a few iterations. The Vector API was not tried, because nine nodes in ten have under 8 sets. Bitmaps with lookup
-tables for such nodes are the next candidate.
+rest in loops of a few iterations. The Vector API was not tried, because nine nodes in ten have under 8 sets. Such nodes now use
+[bitmaps with lookup tables](enumeration-of-hard-covers.md).
 
 ## MMCS on bitmaps
 

@@ -1,0 +1,78 @@
+# Enumerating hard and wide covers
+
+## Problem
+
+At 100,000 rows, `natural` seeds 73019 and 73025 spent 54% and 85% of their time on [the enumeration](enumeration.md). The goal was a
+quarter of its CPU time. **It is now 1.8 times as fast, so the goal is missed.** Tables of over 63 column classes had two cliffs, which are gone.
+
+Each cover was saved once and replayed on one thread, in regions of at most 4 million items, with the JVM options of `keymine profile`. The
+machine was a loaded Xeon with hyper-threads, where one run varies by 10%. Every run had the item hash and the checksum of release 0.4.0.
+
+| Cover; CPU seconds of single runs | Sets | Left-hand sides | 0.4.0: enumerate + encode | Now |
+|---|---|---|---|---|
+| Seed 73025 | 2.5 million | 247 million | 413 + 73 | 218 + 58 |
+| Seed 73019 | 1.5 million | 115 million | 152 + 35 | 85 + 26 |
+
+## What was kept
+
+CPU seconds for a fixed sample of regions of each cover, without encoding; single runs.
+
+| | Seed 73025 | Seed 73019 | Seed 8101 | Seed 8102 | `rare_fields`, 100 columns |
+|---|---|---|---|---|---|
+| Left-hand sides | 15.3 million | 14.5 million | 2.5 million | 2.2 million | 85,804 (all) |
+| 0.4.0 | 26.1 | 17.0 | 3.2 | 2.2 | 3.8 |
+| **Now** | 12.4 | 9.6 | 2.0 | 1.4 | 0.5 |
+| Without bitmaps | 18.0 | 11.3 | 2.3 | 1.6 | 0.6 |
+| Without recent supersets | 14.5 | 11.9 | 2.5 | 1.5 | 0.4 |
+| Without lazy selections | 13.6 | 12.3 | 2.8 | 1.9 | 0.4 |
+| Without the shorter merge step | 13.1 | 10.5 | 2.0 | 1.5 | 0.5 |
+| Encoding, 0.4.0 and now | 4.9, 3.4 | 4.2, 3.2 | 0.95, 0.83 | 0.65, 0.65 | 0.1, 0.1 |
+
+- **Bitmaps.** 93% of the nodes have under 8 sets, and ran a dozen loops of a few iterations. `BitmapEnumerator` takes a whole subtree of at most
+  16 sets: a selection is an `int`, two table lookups give what it refutes, and critical sets replace the merges. 24 and 32 sets were no faster.
+- **Lazy selections.** A region tests its required columns with `SupersetJoin`, which took up to 59% of its time. Only 0.2% of the queries fail, and
+  the others stop at their first supersets, so a selection now grows only as far as it is read. Compaction gains nothing, since a kept set reads everything.
+- **Recent supersets.** The last 16 supersets settle 88% of those queries, and the last 8 settle 81%.
+- **Merges** compare four subsets at a time instead of eight, and end at sentinels.
+- **The checksum** multiplies the factors above the three lowest bytes once for a run of sorted items.
+- **Prefix tests** run once for adjacent sets with the same two lowest missing columns. Their share of the profile fell from 10% to 6%.
+
+## Wide tables
+
+A subtree ends if one set refutes its right-hand side and contains all its columns. If that right-hand side is one of the columns, no such set
+exists, so the test ignores it. That was done for the first word alone. Without it, a prototype visited 12 nodes an item instead of 1.7 on seed
+73025. On wide tables, such subtrees exhausted the work budget, and MMCS did the part again.
+
+MMCS, which lists candidates during the search, scanned all sets for each edge. A set of a sparse table lacks few columns, so a node had hundreds of
+edges. The next edge is now sought after the last one, among the sets of the same size. It is the same edge as before.
+
+| CPU seconds | 0.4.0 | Now |
+|---|---|---|
+| Result of `rare_fields`, 300 columns, levels 0-3 | 4.3 | 0.8 |
+| Candidates of the same, levels 0-2 | 3.2 | 0.33 |
+| Candidates of `rare_fields`, 100 columns, levels 0-3 | 2.0 | 0.55 |
+| Candidates of `category_attributes`, 504 classes, levels 0-2 | 0.73 | 0.17 |
+| Candidates of seed 8101, levels 0-3 | 2.4 | 1.6 |
+
+`SetSorter` still moves every word for every byte, so its cost is quadratic in the words. It has 3% of a job with 500 columns.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| A chain of ever narrower projections in each node, so that a low column scans a short list | No gain, and 1.6 times slower on seed 8101. We had assumed that a list shrinks by a quarter with each dropped column, but projected sets become dominated rather than equal |
+| Reducing each node of up to 2,000 sets to its maximal sets (counted) | 20% fewer nodes and 31% fewer tests, before the cost of reducing |
+| The same against only the next 4 or 16 sets | 19% and 28% fewer tests; 3% and 10% less time, which is within the noise |
+| Carrying short critical lists down the tree (counted) | 0 to 12% fewer nodes. Single parts lose far more: one found 1.9 million items and kept 86,000 |
+| Caching subtrees by their sets (counted) | 13% and 7% of the work recurs on the two hard seeds |
+| Testing the union of 2 to 18 adjacent items against the required columns first | The join took 1.6 to 2.8 times as long, since a union that fails reads every set |
+| Merging by runs (counted) | A run has only 3 items |
+| Huffman coding without matches | Encoding 30% faster, but 16% more bytes, which all pass through one driver |
+| Ending a containment test at its first word that differs | No gain on 100 to 500 columns |
+
+## Distance from the hardware
+
+An item of seed 73025 still needs about 8 evaluations of a column on bitmaps, 10 merge steps and 2 queries. Seed 73019 needs 45 tests of a set.
+At 80, 28, 130 and 16 instructions, by estimate, that is 1,500 to 2,000 instructions an item, or 250 ns on a hyper-thread; they take 660 to 810 ns.
+DEFLATE adds 90 ns. The profile is flat, with bitmaps at 13 to 35%, large nodes at 25 to 30%, joins at 16 to 20% and merges at 11 to 14%. A further
+factor of two therefore needs fewer operations in all four, or vectors. The Vector API was not tried.
