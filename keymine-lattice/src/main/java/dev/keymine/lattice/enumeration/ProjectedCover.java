@@ -114,7 +114,7 @@ final class ProjectedCover {
       int end = Math.min(start + SLICE_SIZE, parent.setCount);
       appendSets(parent, indexBuffer, parent.selectSets(start, end, column, rhs, indexBuffer));
     }
-    return NODE_WORK + parent.setCount;
+    return (long) NODE_WORK + parent.setCount;
   }
 
   int getSetCount() {
