@@ -97,7 +97,7 @@ public final class ResultChecksum {
       total = add(total, sumLowTerms(block, w, start, end, products, sums));
     }
     for (int i = LOW_BYTE_COUNT; i < block.wordCount() * Long.BYTES; i++) {
-      int value = (int) (block.lhs()[i / Long.BYTES][start] >>> i * Byte.SIZE) & 0xFF;
+      int value = (int) (block.lhs()[i / Long.BYTES][start] >>> (i * Byte.SIZE)) & 0xFF;
       if (value != 0) {
         total = multiply(total, products[i * TABLE_SIZE + value]);
       }
