@@ -35,6 +35,11 @@ public final class SetMatrix {
     return sets;
   }
 
+  /** Returns a bit for each of the 64 sets of {@code block} that contains {@code bit}. */
+  public long getContainingSets(int bit, int block) {
+    return setsByBit[bit * blockCount + block];
+  }
+
   /** Returns a selection that the caller must not change. */
   public SetSelection getAllSets() {
     return allSets;

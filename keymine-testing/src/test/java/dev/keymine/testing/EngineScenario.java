@@ -90,7 +90,8 @@ record EngineScenario(
                 new RoundLimits(
                     chooseElement(random, 2, 16, 4096),
                     chooseElement(random, 2, 4, 32),
-                    chooseElement(random, 0, 0, 64, 512, 4096, 1 << 30)))
+                    chooseElement(random, 0, 0, 64, 512, 4096, 1 << 30),
+                    /* forcesScreens= */ sampleRowCount == 128))
             .setCheckpointInterval(
                 chooseElement(random, Duration.ZERO, defaults.checkpointInterval()))
             .setMaxUnpackedSetCount(

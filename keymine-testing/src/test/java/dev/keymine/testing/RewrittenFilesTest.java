@@ -276,7 +276,10 @@ class RewrittenFilesTest {
               .setShuffleMode(mode)
               .setValidation(
                   new RoundLimits(
-                      chooseElement(random, 8, 64, 8192), chooseElement(random, 2, 4, 20), 64))
+                      chooseElement(random, 8, 64, 8192),
+                      chooseElement(random, 2, 4, 20),
+                      64,
+                      /* forcesScreens= */ false))
               .setMaxWaveBytes(chooseElement(random, 1 << 10, 1 << 30))
               .setMaxUnpackedSetCount(chooseElement(random, 32, 1 << 19))
               .setBaselinePageSetCount(chooseElement(random, 16, 1 << 19))

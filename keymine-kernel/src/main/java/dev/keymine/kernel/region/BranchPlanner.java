@@ -14,9 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Divides the allowed columns of a region into a <em>tail</em>, within which the agree sets refute
  * every LHS, and <em>branches</em>. Every open candidate then contains a branch. Not thread-safe.
  *
- * <p>The tail grows greedily. Beside each agree set, the planner keeps the right-hand sides that it
- * refutes for the whole tail. A set that lacks a tail column keeps only what that column
- * determines, since no LHS with the column is violated for those.
+ * <p>The tail grows greedily, in {@link Refuters}.
  */
 public final class BranchPlanner {
   private final KernelSelector kernels;
@@ -26,8 +24,7 @@ public final class BranchPlanner {
   private final int wordCount;
   private final long[] emptySet;
 
-  /** Agree sets, each followed by what it refutes. */
-  private final SetBuffer refuters;
+  private final Refuters refuters;
 
   /** The sets of a branch whose candidates {@link #nested} looks for. */
   private final SetBuffer branchSets;
@@ -55,7 +52,7 @@ public final class BranchPlanner {
     this.cancelled = cancelled;
     wordCount = closures.getFirst().words().length;
     emptySet = new long[wordCount];
-    refuters = new SetBuffer(2 * wordCount);
+    refuters = new Refuters(kernels, closures);
     branchSets = new SetBuffer(wordCount);
   }
 
@@ -133,7 +130,7 @@ public final class BranchPlanner {
   }
 
   /** Returns the allowed columns in {@code order} on which a pair of {@code region} can agree. */
-  int[] listUsableColumns(PairRegion region, int[] order) {
+  static int[] listUsableColumns(PairRegion region, int[] order, List<ColumnSet> closures) {
     int[] columns = new int[order.length];
     int count = 0;
     for (int column : order) {
@@ -145,71 +142,19 @@ public final class BranchPlanner {
     return Arrays.copyOf(columns, count);
   }
 
-  /**
-   * Returns, for each subset of {@code tableColumns}, the first word of the members of {@code rhs}
-   * that are open for some LHS within {@code columns} less that subset. The key bit also stands for
-   * the later words.
-   */
-  long[] tabulateOpenRhs(SetBuffer sets, ColumnSet rhs, int[] columns, int[] tableColumns) {
-    loadSets(sets, rhs.words());
-    ColumnSet tabulated = new ColumnSet(emptySet).with(tableColumns);
-    for (int i = columns.length - 1; i >= 0; i--) {
-      if (!tabulated.contains(columns[i])) {
-        addToTail(columns[i]);
-      }
-    }
-    long[] open = tabulateRefuted(tabulated.words(), tableColumns, 0);
-    for (int pattern = 0; pattern < open.length; pattern++) {
-      open[pattern] = rhs.words()[0] & ~open[pattern];
-    }
-    for (int w = 1; w < wordCount; w++) {
-      long[] refuted = tabulateRefuted(tabulated.words(), tableColumns, w);
-      for (int pattern = 0; pattern < open.length; pattern++) {
-        open[pattern] |= (rhs.words()[w] & ~refuted[pattern]) == 0 ? 0 : SetBuffer.KEY_SET;
-      }
-    }
-    return open;
-  }
-
-  /** Returns word {@code rhsWord} of what the refuters refute, by the missing table columns. */
-  private long[] tabulateRefuted(long[] tabulated, int[] tableColumns, int rhsWord) {
-    long[] refuted = new long[1 << tableColumns.length];
-    for (int i = 0; i < refuters.size; i++) {
-      int pattern = 0;
-      for (int w = wordCount - 1; w >= 0; w--) {
-        pattern <<= Long.bitCount(tabulated[w]);
-        pattern |= (int) Long.compress(~refuters.words[w][i], tabulated[w]);
-      }
-      refuted[pattern] |= refuters.words[wordCount + rhsWord][i];
-    }
-    for (int i = 0; i < tableColumns.length; i++) {
-      spreadRefuted(refuted, 1 << i, closures.get(tableColumns[i]).words()[rhsWord]);
-    }
-    return refuted;
-  }
-
-  private static void spreadRefuted(long[] refuted, int bit, long closure) {
-    for (int without = bit; without < refuted.length; without = (without + 1) | bit) {
-      long withColumn = refuted[without - bit];
-      long withoutColumn = refuted[without];
-      refuted[without - bit] = withColumn | (withoutColumn & closure);
-      refuted[without] = withColumn | withoutColumn;
-    }
-  }
-
   private List<Branch> chooseBranches(
       SetBuffer sets, PairRegion region, int[] order, boolean appliesLimit) {
     long[] rhs = region.rhs().words();
-    loadSets(sets, rhs);
-    int[] columns = listUsableColumns(region, order);
+    refuters.loadSets(sets, rhs);
+    int[] columns = listUsableColumns(region, order, closures);
     workCounter.accept((long) columns.length * sets.size * wordCount);
     int count = 0;
     long[] open = new long[wordCount];
     for (int column : columns) {
-      if (findUnrefuted(column, rhs, open)) {
+      if (refuters.findUnrefuted(column, rhs, open)) {
         columns[count++] = column;
       } else {
-        addToTail(column);
+        refuters.addToTail(column);
       }
     }
     Arrays.sort(columns, 0, count);
@@ -218,14 +163,14 @@ public final class BranchPlanner {
     }
     List<Branch> branches = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
-      if (findUnrefuted(columns[i], rhs, open)) {
+      if (refuters.findUnrefuted(columns[i], rhs, open)) {
         ColumnSet openRhs = new ColumnSet(open.clone());
         branches.add(
             new Branch(
                 columns[i],
                 region.extensionLimit() == 1 ? findOpenRhs(sets, columns[i], openRhs) : openRhs));
       }
-      addToTail(columns[i]);
+      refuters.addToTail(columns[i]);
     }
     return branches;
   }
@@ -248,7 +193,7 @@ public final class BranchPlanner {
         columns[retainedCount++] = columns[i];
       } else {
         tail = tail.with(columns[i]);
-        addToTail(columns[i]);
+        refuters.addToTail(columns[i]);
       }
     }
     return retainedCount;
@@ -270,65 +215,6 @@ public final class BranchPlanner {
         sets.removeRefuted(
             kernels.getKernel(), new ColumnSet(emptySet).with(column).words(), open.words());
     return open;
-  }
-
-  private void loadSets(SetBuffer sets, long[] rhs) {
-    refuters.size = 0;
-    refuters.reserveSets(sets.size);
-    refuters.size = sets.size;
-    for (int w = 0; w < wordCount; w++) {
-      System.arraycopy(sets.words[w], 0, refuters.words[w], 0, sets.size);
-      long[] words = sets.words[w];
-      long[] refuted = refuters.words[wordCount + w];
-      long rhsWord = rhs[w];
-      for (int i = 0; i < sets.size; i++) {
-        refuted[i] = rhsWord & ~words[i];
-      }
-    }
-  }
-
-  /** Writes the members of {@code rhs} that are open for the tail with {@code column}, if any. */
-  private boolean findUnrefuted(int column, long[] rhs, long[] open) {
-    long[] sets = refuters.words[column >>> 6];
-    long[] closure = closures.get(column).words();
-    int size = refuters.size;
-    long anyOpen = 0;
-    for (int w = 0; w < wordCount; w++) {
-      long[] refuted = refuters.words[wordCount + w];
-      long remaining =
-          kernels.getKernel().removeRefuted(sets, refuted, 0, size, column, rhs[w] & ~closure[w]);
-      open[w] = remaining;
-      anyOpen |= remaining;
-    }
-    return anyOpen != 0;
-  }
-
-  private void addToTail(int column) {
-    long[] closure = closures.get(column).words();
-    refuters.size =
-        wordCount == 1
-            ? kernels
-                .getKernel()
-                .retainRefuters(
-                    refuters.words[0], refuters.words[1], 0, refuters.size, column, closure[0], 0)
-            : retainWideRefuters(column, closure);
-  }
-
-  private int retainWideRefuters(int column, long[] closure) {
-    long[][] words = refuters.words;
-    int count = 0;
-    for (int i = 0; i < refuters.size; i++) {
-      long contains = words[column >>> 6][i] << ~column >> 63;
-      long anyKept = 0;
-      for (int w = 0; w < wordCount; w++) {
-        long kept = words[wordCount + w][i] & (closure[w] | contains);
-        words[w][count] = words[w][i];
-        words[wordCount + w][count] = kept;
-        anyKept |= kept;
-      }
-      count += (int) ((anyKept | -anyKept) >>> 63);
-    }
-    return count;
   }
 
   static boolean intersects(long[] first, long[] second) {

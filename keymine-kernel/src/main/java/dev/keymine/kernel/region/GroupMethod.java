@@ -18,12 +18,10 @@ enum GroupMethod {
   /** The group is split by each branch. */
   SPLIT;
 
-  static final double SCREENED_PAIR_COST = 0.08;
-
   /** The most pairs of one step. */
   private static final int MAX_PAIR_COUNT = 1 << 22;
 
-  /** For a row that is split, or gets a signature. */
+  /** For a row that is split. */
   private static final double ROW_COST = 0.5;
 
   /** For a row that is split into a subgroup, which is then scanned. */
@@ -35,8 +33,26 @@ enum GroupMethod {
   /** A split costs as much as this many more rows. */
   private static final int SPLIT_OVERHEAD_ROW_COUNT = 20;
 
-  /** A screened pair costs a child this share, since the child has fewer branches. */
-  private static final double CHILD_SCREEN_SHARE = 0.7;
+  /** For a row and a source of a screen: its code is read, and its plane is filled and cleared. */
+  private static final double SOURCE_ROW_COST = 0.15;
+
+  /** For an input of a screen, a row and a tile. */
+  private static final double INPUT_TILE_COST = 0.05;
+
+  /** For a pair that reaches its threshold. */
+  private static final double SCORE_PASS_COST = 1;
+
+  /** For one that the table passes too, which needs plans and lookups below the node. */
+  private static final double PATTERN_PASS_COST = 5;
+
+  /** What the passes of a child's own screen cost for each pair, at most. */
+  private static final double CHILD_PASS_COST = 0.04;
+
+  /** A group with fewer pairs for each row costs less than any screen. */
+  private static final int MIN_SCREENED_PAIRS_PER_ROW = 6;
+
+  /** Without screens, the splits of a large group cost about this much for each of its pairs. */
+  static final double UNSCREENED_PAIR_COST = 0.25;
 
   /**
    * The pairs that a method must list. The weights scale the cost of a branch that needs the old
@@ -60,8 +76,41 @@ enum GroupMethod {
     return partnerCount * (size - (partnerCount + 1) / 2.0);
   }
 
-  static double estimateUnscreenedCost(PlanNode node, int size, int partnerCount) {
-    return Math.min(countPairs(size, partnerCount), estimateSplitCost(node, size, Pairs.ALL));
+  static boolean mayBeScreened(int size, int partnerCount) {
+    return countPairs(size, partnerCount) >= (double) MIN_SCREENED_PAIRS_PER_ROW * size;
+  }
+
+  /** Returns what a group costs with the present {@code screen} of its node. */
+  static double estimateCost(
+      PlanNode node, @Nullable PairScreen screen, int size, int partnerCount) {
+    double pairCount = countPairs(size, partnerCount);
+    double cost =
+        Math.min(
+            pairCount,
+            Math.max(estimateSplitCost(node, size, Pairs.ALL), UNSCREENED_PAIR_COST * pairCount));
+    return screen == null ? cost : Math.min(cost, estimateScreenCost(screen, size, partnerCount));
+  }
+
+  /** Returns what {@code screen} costs, with the splits by the branches that it leaves. */
+  static double estimateScreenCost(PairScreen screen, int size, int partnerCount) {
+    double cost = estimateOwnCost(screen, size, partnerCount);
+    for (int i = 0; i < screen.branchIndex; i++) {
+      cost += estimateBranchCost(screen, i, size, partnerCount);
+    }
+    return cost;
+  }
+
+  /** Returns what the {@link BitPlanes} of a group cost. */
+  static double estimateScoringCost(ScoreFilter scores, double size, double partnerCount) {
+    double tileCount = (size - partnerCount / 2) / BitPlanes.TILE_SIZE + 0.5;
+    return SOURCE_ROW_COST * scores.sources.size() * (size + SPLIT_OVERHEAD_ROW_COUNT)
+        + INPUT_TILE_COST * scores.inputs.length * partnerCount * Math.max(1, tileCount);
+  }
+
+  /** Returns whether the pairs that pass {@code screen} cost much more than scoring all. */
+  static boolean isDominatedByPasses(PairScreen screen, int size, int partnerCount) {
+    return countPairs(size, partnerCount) * estimatePassCost(screen)
+        > 2 * estimateScoringCost(screen.scores, size, partnerCount);
   }
 
   static GroupMethod chooseMethod(
@@ -71,36 +120,47 @@ enum GroupMethod {
     double screenCost = Double.POSITIVE_INFINITY;
     if (screen != null) {
       List<Branch> branches = node.plan.branches();
-      double scanCost = pairCount * (SCREENED_PAIR_COST + 2 * screen.passRate);
-      int paddedSize = size + SPLIT_OVERHEAD_ROW_COUNT;
-      double firstBranchesCost = 0;
-      double lastBranchesCost = 0;
+      splitCost = 0;
+      screenCost = estimateOwnCost(screen, size, partnerCount);
       for (int i = 0; i < branches.size(); i++) {
-        double rate = node.plan.order().agreementRates()[branches.get(i).column()];
         double weight =
             node.plan.oldPairBranches().contains(branches.get(i).column())
                 ? pairs.oldBranchWeight
                 : pairs.otherBranchWeight;
-        if (i < screen.branchIndex) {
-          firstBranchesCost +=
-              weight
-                  * (ROW_COST * paddedSize
-                      + Math.min(rate * pairCount, SUBGROUP_ROW_COST * size + rate * scanCost));
-        } else {
-          lastBranchesCost +=
-              weight
-                  * (SUBGROUP_ROW_COST * node.depthFactor * paddedSize
-                      + CHILD_SCREEN_SHARE * rate * scanCost);
-        }
+        double cost = weight * estimateBranchCost(screen, i, size, partnerCount);
+        splitCost += cost;
+        screenCost += i < screen.branchIndex ? cost : 0;
       }
-      screenCost = firstBranchesCost + ROW_COST * size + scanCost;
-      splitCost = Math.min(splitCost, firstBranchesCost + lastBranchesCost);
     }
     if (partnerCount < GroupScan.MAX_LISTED_COUNT
         && pairCount <= Math.min(MAX_PAIR_COUNT, Math.min(splitCost, screenCost))) {
       return PAIR;
     }
     return screenCost <= splitCost ? SCREEN : SPLIT;
+  }
+
+  private static double estimateOwnCost(PairScreen screen, int size, int partnerCount) {
+    return estimateScoringCost(screen.scores, size, partnerCount)
+        + countPairs(size, partnerCount) * estimatePassCost(screen);
+  }
+
+  private static double estimatePassCost(PairScreen screen) {
+    return SCORE_PASS_COST * screen.scorePassRate + PATTERN_PASS_COST * screen.patternPassRate;
+  }
+
+  /** Returns the cost of a split whose subgroups are paired, or get screens like {@code screen}. */
+  private static double estimateBranchCost(
+      PairScreen screen, int branchIndex, int size, int partnerCount) {
+    double rate = screen.agreementRates[branchIndex];
+    double pairCount = rate * countPairs(size, partnerCount);
+    double screenCost =
+        SUBGROUP_ROW_COST * size
+            + estimateScoringCost(screen.scores, rate * size, rate * partnerCount) / rate
+            + pairCount * Math.min(CHILD_PASS_COST, estimatePassCost(screen));
+    // The child first has to plan its screen, for as many pairs as the node has had.
+    screenCost +=
+        pairCount * Math.min(UNSCREENED_PAIR_COST, screen.getPlanningCostPerPair() / rate);
+    return ROW_COST * (size + SPLIT_OVERHEAD_ROW_COUNT) + Math.min(pairCount, screenCost);
   }
 
   private static double estimateSplitCost(PlanNode node, int size, Pairs pairs) {

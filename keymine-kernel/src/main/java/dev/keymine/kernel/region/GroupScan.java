@@ -20,9 +20,6 @@ final class GroupScan {
   /** All rows are partners if over half of this many first rows differ. */
   private static final int TRIAL_ROW_COUNT = 16;
 
-  /** If the group fits, the first word of the agree set of each row with the scan's first. */
-  final Signatures signatures;
-
   /** The rows that were scanned. */
   long rowCount;
 
@@ -43,10 +40,9 @@ final class GroupScan {
   private int start;
   private int end;
 
-  GroupScan(RowComparator alignedComparator, int maxScreenedSize) {
+  GroupScan(RowComparator alignedComparator) {
     records = new RecordArray(new long[0], alignedComparator, null);
     differences = new long[alignedComparator.recordWordCount + 2];
-    signatures = new Signatures(maxScreenedSize);
     pairs = new SetBuffer(alignedComparator.setWordCount + 1);
     pairs.reserveSets(PairFilter.BATCH_SIZE);
   }
@@ -60,7 +56,6 @@ final class GroupScan {
     differingCount = MAX_LISTED_COUNT;
     comparedEnd = start + 1;
     rowCount += group.getSize();
-    signatures.size = group.getSize() <= signatures.capacity ? group.getSize() : 0;
     return records.comparator.findConstants(records.words, rows, start, end, differences);
   }
 
@@ -88,12 +83,8 @@ final class GroupScan {
     }
   }
 
-  /** Completes the agree sets in {@link #signatures}. It must precede {@link #movePartners}. */
-  void compareRemainingRows() {
-    signatures.words[0] = -1;
-    while (comparedEnd < end) {
-      compareNextRows(PairFilter.BATCH_SIZE);
-    }
+  int getSize() {
+    return end - start;
   }
 
   int getPartnerCount() {
@@ -116,17 +107,11 @@ final class GroupScan {
 
   /** Moves the partners to the start of the group. */
   void movePartners() {
-    long[] words = signatures.words;
     for (int i = 0; getPartnerCount() < end - start - 1 && i < differingCount; i++) {
       int position = differingPositions[i];
       int row = rows[position];
       rows[position] = rows[start + i];
       rows[start + i] = row;
-      if (signatures.size > 0) {
-        long word = words[position - start];
-        words[position - start] = words[i];
-        words[i] = word;
-      }
     }
   }
 
@@ -171,19 +156,12 @@ final class GroupScan {
     }
   }
 
-  private void compareNextRows(int maxCount) {
-    pairs.size = Math.min(maxCount, end - comparedEnd);
-    listPairs(start, comparedEnd, pairs.size, pairs.words[pairs.words.length - 1], 0);
-    records.comparePairs(pairs, 0);
-    if (signatures.size > 0) {
-      System.arraycopy(pairs.words[0], 0, signatures.words, comparedEnd - start, pairs.size);
-    }
-    comparedEnd += pairs.size;
-  }
-
   private void addDifferingRows(int maxCount, long[] rhs) {
     int from = comparedEnd;
-    compareNextRows(maxCount);
+    pairs.size = Math.min(maxCount, end - from);
+    listPairs(start, from, pairs.size, pairs.words[pairs.words.length - 1], 0);
+    records.comparePairs(pairs, 0);
+    comparedEnd += pairs.size;
     long[] firstWords = pairs.words[0];
     long firstRhs = rhs[0];
     int count = differingCount;

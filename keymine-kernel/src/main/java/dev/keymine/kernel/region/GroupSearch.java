@@ -13,10 +13,8 @@ import org.jspecify.annotations.Nullable;
  * GroupMethod} ends in pairs for the {@link PairFilter}.
  */
 final class GroupSearch {
-  private static final int MAX_SCREENED_SIZE = 4096;
-
-  /** With only new rows as partners, a group of this many chunks is still worth screening. */
-  private static final int SCREENED_CHUNK_COUNT = 2;
+  /** A node's screen is planned again, with a larger table, once its groups cost this much more. */
+  private static final int SCREEN_COST_GROWTH = 8;
 
   final PairChecker checker;
 
@@ -25,12 +23,13 @@ final class GroupSearch {
   private final GroupSplitter splitter;
   private final RecordAligner aligner;
   private final GroupScan scan;
-  private final ScreenPlanner screenPlanner;
-  private final long[] screenedPairs;
   private GroupStack stack = new GroupStack(0, new int[0]);
   private RecordArray partitionRecords;
   private RecordArray records;
-  private long screenWorkCount;
+
+  // Most small rounds need no screen.
+  private @Nullable ScreenPlanner screenPlanner;
+  private @Nullable GroupScreener screener;
 
   GroupSearch(RoundState round) {
     this.round = round;
@@ -44,19 +43,15 @@ final class GroupSearch {
             round.task.layout(), round.alignedComparator, round.budget.maxCopiedRowCount());
     partitionRecords = new RecordArray(new long[0], round.comparator, null);
     records = partitionRecords;
-    scan =
-        new GroupScan(
-            round.alignedComparator,
-            hasNewRows
-                ? SCREENED_CHUNK_COUNT * limits.chunkRowCount()
-                : Math.min(MAX_SCREENED_SIZE, limits.chunkRowCount()));
-    screenPlanner = new ScreenPlanner(round.kernels, round.sets, round.task.closures());
-    screenedPairs = new long[Signatures.BLOCK_SIZE * scan.signatures.capacity];
+    scan = new GroupScan(round.alignedComparator);
   }
 
   /** Returns the rows that were split and the pairs that were compared. */
   long getWorkCount() {
-    return splitter.splitCount + filter.pairCount + scan.rowCount + screenWorkCount;
+    return splitter.splitCount
+        + filter.pairCount
+        + scan.rowCount
+        + (screener == null ? 0 : screener.workCount);
   }
 
   void startStack(GroupStack groups) {
@@ -188,7 +183,7 @@ final class GroupSearch {
       stack.push(group);
       return;
     }
-    PairScreen screen = scan.signatures.size == 0 ? null : findScreen(group);
+    PairScreen screen = findScreen(group);
     GroupMethod method =
         chooseMethod(
             group, screen, group.newEnd() == 0 ? GroupMethod.Pairs.OLD : GroupMethod.Pairs.ALL);
@@ -213,6 +208,9 @@ final class GroupSearch {
 
   private GroupMethod chooseMethod(
       Group group, @Nullable PairScreen screen, GroupMethod.Pairs pairs) {
+    if (screen != null && round.budget.limits().forcesScreens()) {
+      return GroupMethod.SCREEN;
+    }
     return GroupMethod.chooseMethod(
         group.node(), screen, group.getSize(), scan.getPartnerCount(), pairs);
   }
@@ -220,60 +218,40 @@ final class GroupSearch {
   /** Returns the screen of a group's node, once its groups have cost as much as planning one. */
   private @Nullable PairScreen findScreen(Group group) {
     PlanNode node = group.node();
-    PairScreen screen = node.screen;
-    // The layout changes when the vector kernel has been compiled.
-    if (screen != null && screen.aligned == records.comparator.aligned) {
-      return screen;
+    RoundLimits limits = round.budget.limits();
+    if (group.getSize() > round.budget.maxScreenedSize()
+        || node.plan.region().isLimited()
+        || !(limits.forcesScreens()
+            || GroupMethod.mayBeScreened(group.getSize(), scan.getPartnerCount()))) {
+      return null;
     }
-    if (!node.plan.region().isLimited()) {
-      node.unscreenedCost +=
-          (float) GroupMethod.estimateUnscreenedCost(node, group.getSize(), scan.getPartnerCount());
-      if (node.unscreenedCost > ScreenPlanner.estimateCost(node, round.budget.limits())) {
-        node.unscreenedCost = 0;
-        screen =
-            screenPlanner.planScreen(node.plan, records, scan.samplePairs(PairFilter.BATCH_SIZE));
-        node.tree.setScreen(node, screen);
+    PairScreen screen = node.screen;
+    if (screen != null) {
+      screen.countNodePairs(GroupMethod.countPairs(group.getSize(), scan.getPartnerCount()));
+      if (!screen.truncated) {
         return screen;
       }
     }
-    return null;
+    float cost =
+        node.groupCost
+            + (float)
+                GroupMethod.estimateCost(node, screen, group.getSize(), scan.getPartnerCount());
+    node.groupCost = cost;
+    if (cost > Math.max(node.nextScreenCost, ScreenPlanner.estimateCost(node, limits))) {
+      node.nextScreenCost = SCREEN_COST_GROWTH * cost;
+      screenPlanner = screenPlanner == null ? new ScreenPlanner(round) : screenPlanner;
+      screen = screenPlanner.planScreen(node, scan, cost);
+      node.tree.setScreen(node, screen);
+    }
+    return screen;
   }
 
   private void screenPairs(Group group, PairScreen screen) {
-    scan.compareRemainingRows();
     scan.movePartners();
-    screen.computeSignatures(records.words, stack.rows, group.start(), scan.signatures);
-    int stepSize = scan.signatures.capacity / group.getSize() * Signatures.BLOCK_SIZE;
-    int end = Math.ceilDiv(scan.getPartnerCount(), Signatures.BLOCK_SIZE) * Signatures.BLOCK_SIZE;
-    long passCount = 0;
-    for (int i = 0; i < end; i += stepSize) {
-      int count =
-          round
-              .kernels
-              .getKernel()
-              .screenPairs(screen, scan.signatures, i, Math.min(end, i + stepSize), screenedPairs);
-      passCount += count;
-      for (int from = 0; from < count; from += PairFilter.MAX_ADDED_COUNT) {
-        listScreenedPairs(group, from, Math.min(count, from + PairFilter.MAX_ADDED_COUNT));
-      }
-    }
-    double pairCount = GroupMethod.countPairs(group.getSize(), scan.getPartnerCount());
-    screen.updatePassRate((double) passCount, pairCount);
-    screenWorkCount += (long) (pairCount * GroupMethod.SCREENED_PAIR_COST);
+    screener = screener == null ? new GroupScreener(round, filter) : screener;
+    screener.screenGroup(screen, records, stack.rows, group, scan.getPartnerCount());
     if (screen.branchIndex > 0) {
       stack.push(group.selectBranches(0, screen.branchIndex));
-    }
-  }
-
-  private void listScreenedPairs(Group group, int from, int to) {
-    int offset = filter.addPairs(group.node(), to - from) - from;
-    long[] target = filter.getRows();
-    int[] rows = stack.rows;
-    int start = group.start();
-    for (int i = from; i < to; i++) {
-      long pair = screenedPairs[i];
-      target[offset + i] =
-          (long) rows[start + (int) pair] << 32 | rows[start + (int) (pair >>> 32)];
     }
   }
 }

@@ -148,13 +148,12 @@ public final class KernelSelector {
     }
     long[][] target = new long[2][SET_COUNT];
     long[][][] sources = {{sets}, {sets, rows}};
-    Signatures group = new Signatures(RECORD_COUNT);
-    System.arraycopy(sets, 0, group.words, 0, RECORD_COUNT);
-    Arrays.fill(group.distanceLimits, 0, 2, 1);
-    group.size = RECORD_COUNT;
     long[] pairs = new long[RECORD_COUNT * RECORD_COUNT];
-    PairScreen screen =
-        new PairScreen(0, new int[0], new int[0], new long[1], sets, true, new SetBuffer(2));
+    BitPlanes planes = new BitPlanes();
+    planes.additionEnd = 4 * ScoreFilter.STEP_SIZE;
+    planes.ruleEnd = planes.additionEnd + 2 * ScoreFilter.STEP_SIZE;
+    planes.inputEnd = planes.ruleEnd + 2;
+    planes.inputs = new char[planes.inputEnd][Long.SIZE];
     int[] groupRows = new int[2 * RECORD_COUNT];
     SearchKernel.Filter filter = new SearchKernel.Filter(2, 2, 1);
     return new ArrayList<>(
@@ -176,7 +175,9 @@ public final class KernelSelector {
             (kernel, i) ->
                 kernel.retainPairs(
                     target[0], target[1], 0, i % 2 == 0 ? 2 * RECORD_COUNT : i / 2, filter, 2),
-            (kernel, _) -> kernel.screenPairs(screen, group, 0, RECORD_COUNT / 4, pairs),
+            (kernel, _) ->
+                kernel.scorePairs(
+                    planes, 0, Long.SIZE / 4, 1, 0, BitPlanes.TILE_WORD_COUNT, target[1]),
             (kernel, i) ->
                 kernel.copyMatching(
                     sources[i % 2], 0, i % 4 == 3 ? i : SET_COUNT, filter, target, 0),

@@ -224,7 +224,8 @@ final class PairFilter {
     for (int i = 0; i < stoppedCount; i++) {
       long cursor = stoppedCursors[i];
       stoppedCursors[count] = cursor;
-      count += isInRegion((int) cursor, tree.getNode(~(int) (cursor >> 32))) ? 1 : 0;
+      PlanNode node = tree.getNode(~(int) (cursor >> 32));
+      count += isInRegion((int) cursor, node) && !node.rejectsPair(pairs, (int) cursor) ? 1 : 0;
     }
     stoppedCount = 0;
     round.countPendingPairs(count);

@@ -45,8 +45,11 @@ final class PlanNode {
 
   volatile @Nullable PairScreen screen;
 
-  /** What the groups without a screen have cost. Threads may lose each other's updates. */
-  float unscreenedCost;
+  /** What the groups that a screen could take have cost. Threads may lose each other's updates. */
+  float groupCost;
+
+  /** The {@link #groupCost} at which a screen with a larger table is planned. */
+  float nextScreenCost;
 
   private final AtomicReferenceArray<PlanNode> children;
 
@@ -87,6 +90,17 @@ final class PlanNode {
 
   void setChild(int index, @Nullable PlanNode child) {
     children.set(index, child);
+  }
+
+  /** Returns whether a screen of this node or of an ancestor rejects a pair of its region. */
+  boolean rejectsPair(SetBuffer pairs, int index) {
+    for (PlanNode node = this; node != null; node = node.parent.get()) {
+      PairScreen nodeScreen = node.screen;
+      if (nodeScreen != null && nodeScreen.patterns.rejectsPair(pairs, index)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Appends pair {@code index} of {@code pairs}, and returns the number of pending pairs. */

@@ -104,9 +104,11 @@ final class PlanTree {
   }
 
   synchronized void setScreen(PlanNode node, PairScreen screen) {
+    PairScreen previous = node.screen;
     node.screen = screen;
-    byteCount += screen.getByteCount();
-    cost += node.cost + (long) SCREEN_COST_PER_BYTE * screen.getByteCount();
+    byteCount +=
+        screen.patterns.getByteCount() - (previous == null ? 0 : previous.patterns.getByteCount());
+    cost += node.cost + (long) SCREEN_COST_PER_BYTE * screen.patterns.getByteCount();
   }
 
   /** Removes the references between the nodes, of which searches keep only their own paths. */

@@ -19,8 +19,8 @@ public final class RegionState {
   /** Fewer sets are indexed on the calling thread. */
   private static final int MAX_SMALL_SET_COUNT = 1024;
 
-  /** The task's sets, the index, and the plan of the whole region. */
-  private static final int SET_COPY_COUNT = 3;
+  /** The task's sets, the index with its bitmaps, and the plan of the whole region. */
+  private static final int SET_COPY_COUNT = 4;
 
   final KernelSelector kernels;
   final RoundTask task;
@@ -44,7 +44,7 @@ public final class RegionState {
     this.task = task;
     comparator = new RowComparator(kernels, task, /* aligned= */ false);
     alignedComparator = new RowComparator(kernels, task, /* aligned= */ true);
-    sets = new SetIndex(kernels, task.agreeSets(), task.region().allowed());
+    sets = new SetIndex(kernels, task);
     tree = new PlanTree(comparator.setWordCount, task.agreeSets()[0].length);
     witnesses = new SetList(comparator.setWordCount);
   }

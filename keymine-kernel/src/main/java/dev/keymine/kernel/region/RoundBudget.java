@@ -7,6 +7,9 @@ package dev.keymine.kernel.region;
  * @param maxWitnessCount the task's witness budget, or fewer if the threads' copies need that
  * @param maxSharedGroupSize the rows, of all groups together, of which every thread can hold a copy
  * @param maxCopiedRowCount the rows of which every thread can hold aligned records
+ * @param maxScreenedSize the most rows of a screened group; 0 if the threads have no memory for
+ *     screens
+ * @param maxTableColumnCount the most columns of a {@link PatternTable}
  * @param totalBytes what the round must reserve, beyond that of its records
  */
 record RoundBudget(
@@ -17,6 +20,8 @@ record RoundBudget(
     long maxWitnessCount,
     long maxSharedGroupSize,
     int maxCopiedRowCount,
+    int maxScreenedSize,
+    int maxTableColumnCount,
     long totalBytes) {
   /**
    * The threads of a round get this fraction of the pool, and its lists of rows as much again.
@@ -30,10 +35,19 @@ record RoundBudget(
   private static final int MIN_CHUNK_ROW_COUNT = 128;
 
   /** The arrays of the splitter and of the filter. */
-  private static final int BYTES_PER_CHUNK_ROW = 128;
+  private static final int BYTES_PER_CHUNK_ROW = 96;
 
-  /** The same with larger screens, for records that flag new rows. */
-  private static final int BYTES_PER_FLAGGED_CHUNK_ROW = 320;
+  /** A thread's sample of pairs and its bit planes. */
+  private static final int FIXED_SCREEN_BYTES = 512 << 10;
+
+  /** The indexes of a row's planes. */
+  private static final int BYTES_PER_SCREENED_ROW = 96;
+
+  /** A screened group has at most this many chunks. */
+  private static final int SCREENED_CHUNK_COUNT = 4;
+
+  /** A round affords a table with this many patterns for each row. */
+  private static final int PATTERNS_PER_ROW = 256;
 
   /** A thread keeps the arrays of its own copy while it searches a part of another thread's. */
   private static final int RECORD_COPIES_PER_THREAD = 2;
@@ -55,8 +69,8 @@ record RoundBudget(
    */
   private static final int SET_COPIES_PER_THREAD = 1;
 
-  /** The index, and the plan of the whole region or the sort of the index. */
-  private static final int SHARED_SET_COPIES = 4;
+  /** The index with its bitmaps, and the plan of the whole region or the sort of the index. */
+  private static final int SHARED_SET_COPIES = 5;
 
   /** The round's own witnesses get this fraction of the pool, which few rounds use. */
   private static final int WITNESS_DIVISOR = 8;
@@ -85,9 +99,7 @@ record RoundBudget(
     int alignedWordCount = task.layout().alignFields().getWordCount();
     long copiedRowBytes =
         RECORD_COPIES_PER_THREAD * ((long) Long.BYTES * alignedWordCount + Integer.BYTES);
-    long chunkRowBytes =
-        copiedRowBytes
-            + (task.lostSets() == null ? BYTES_PER_CHUNK_ROW : BYTES_PER_FLAGGED_CHUNK_ROW);
+    long chunkRowBytes = copiedRowBytes + BYTES_PER_CHUNK_ROW;
     int chunkRowCount =
         (int)
             Math.min(
@@ -97,6 +109,29 @@ record RoundBudget(
     long threadBytes =
         FIXED_THREAD_BYTES + chunkRowBytes * chunkRowCount + SET_COPIES_PER_THREAD * coverBytes;
     int threadCount = Math.clamp(shareBytes / threadBytes, 1, availableThreadCount);
+    // Screens take what they need of the threads' spare memory, and copies of records the rest.
+    long screenBytes = shareBytes / threadCount - threadBytes - FIXED_SCREEN_BYTES;
+    int maxScreenedSize =
+        Math.clamp(
+            screenBytes / 4 / BYTES_PER_SCREENED_ROW,
+            0,
+            Math.min(maxPartitionRowCount, SCREENED_CHUNK_COUNT * limits.chunkRowCount()));
+    long maxPatternCount = Math.min(screenBytes / 2 / Long.BYTES, PATTERNS_PER_ROW * rowCount);
+    int maxTableColumnCount =
+        Math.clamp(
+            Math.getExponent((double) Math.max(1, maxPatternCount)),
+            0,
+            PatternTable.MAX_COLUMN_COUNT);
+    if (maxScreenedSize > 0) {
+      threadBytes +=
+          FIXED_SCREEN_BYTES
+              + (long) BYTES_PER_SCREENED_ROW * maxScreenedSize
+              + ((long) Long.BYTES << maxTableColumnCount);
+    }
+    if (maxScreenedSize == 0 && limits.forcesScreens()) {
+      maxScreenedSize = SCREENED_CHUNK_COUNT * chunkRowCount;
+      maxTableColumnCount = Math.getExponent((double) maxScreenedSize);
+    }
     int maxCopiedRowCount =
         Math.clamp(
             Math.min(
@@ -114,13 +149,16 @@ record RoundBudget(
     long witnessBytes =
         setBytes * (SHARED_WITNESS_COPIES + WITNESS_COPIES_PER_THREAD * threadCount);
     return new RoundBudget(
-        new RoundLimits(chunkRowCount, limits.maxPairedGroupSize(), limits.planCost()),
+        new RoundLimits(
+            chunkRowCount, limits.maxPairedGroupSize(), limits.planCost(), limits.forcesScreens()),
         threadCount,
         treeBytes,
         treeBytes / 2 / (setBytes + Long.BYTES),
         Math.clamp(poolBytes / WITNESS_DIVISOR / witnessBytes, 1, task.witnessBudget()),
         Math.max(chunkRowCount, shareBytes / threadCount / BYTES_PER_SHARED_ROW),
         maxCopiedRowCount,
+        maxScreenedSize,
+        maxTableColumnCount,
         threadCount * threadBytes + rowBytes + 2 * treeBytes + SHARED_SET_COPIES * coverBytes);
   }
 }

@@ -6,7 +6,11 @@ package dev.keymine.kernel.region;
  * @param chunkRowCount a larger group is cut into pieces before it is split; below 32,768
  * @param maxPairedGroupSize all pairs of a group of at most this many rows are compared
  * @param planCost what planning a node costs beyond its agree sets, in scanned sets
+ * @param forcesScreens whether groups are screened whatever that costs in time and memory; for
+ *     tests
  */
-public record RoundLimits(int chunkRowCount, int maxPairedGroupSize, int planCost) {
-  public static final RoundLimits DEFAULT = new RoundLimits(8192, 7, 4096);
+public record RoundLimits(
+    int chunkRowCount, int maxPairedGroupSize, int planCost, boolean forcesScreens) {
+  public static final RoundLimits DEFAULT =
+      new RoundLimits(8192, 7, 4096, /* forcesScreens= */ false);
 }

@@ -28,6 +28,9 @@ final class RoundState {
 
   private static final int MIN_EXCESS_WITNESS_COUNT = 64;
 
+  /** A screen takes at most this fraction of the memory that its tree has left. */
+  private static final int MIN_FITTING_SCREEN_COUNT = 16;
+
   final RegionState region;
   final KernelSelector kernels;
   final RoundTask task;
@@ -161,6 +164,14 @@ final class RoundState {
   /** Returns whether {@code planTree} may keep a further plan before the current step ends. */
   boolean canKeepPlan(PlanTree planTree) {
     return isGrowing(planTree) && planTree.getByteCount() <= HARD_LIMIT_FACTOR * budget.treeBytes();
+  }
+
+  /** Returns the most columns of a screen's table. They get fewer as the tree fills its memory. */
+  int getMaxTableColumnCount() {
+    long freeBytes = budget.treeBytes() - tree.getByteCount();
+    return Math.min(
+        budget.maxTableColumnCount(),
+        Math.getExponent((double) Math.max(1, freeBytes / MIN_FITTING_SCREEN_COUNT)));
   }
 
   void countPendingPairs(int count) {

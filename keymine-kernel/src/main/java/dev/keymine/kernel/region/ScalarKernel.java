@@ -70,12 +70,60 @@ public class ScalarKernel implements SearchKernel {
   }
 
   @Override
-  public int screenPairs(PairScreen screen, Signatures group, int start, int end, long[] pairs) {
-    int count = 0;
-    for (int i = start; i < end; i++) {
-      count = screen.addPassing(group.words, i, group.size, pairs, count);
+  public void scorePairs(
+      BitPlanes planes,
+      int start,
+      int end,
+      int threshold,
+      int firstWord,
+      int endWord,
+      long[] masks) {
+    for (int row = start; row < end; row++) {
+      for (int w = firstWord; w < endWord; w++) {
+        masks[row % Long.SIZE * BitPlanes.TILE_WORD_COUNT + w] =
+            scoreWord(planes, row, w, ScoreFilter.MAX_THRESHOLD - threshold);
+      }
     }
-    return count;
+  }
+
+  /** Adds the weights to a bit-sliced counter of five bits, which overflows at the threshold. */
+  private static long scoreWord(BitPlanes planes, int row, int w, long initialCount) {
+    long[] words = planes.words;
+    long ones = -(initialCount & 1);
+    long twos = -(initialCount >> 1 & 1);
+    long fours = -(initialCount >> 2 & 1);
+    long eights = -(initialCount >> 3 & 1);
+    long sixteens = -(initialCount >> 4 & 1);
+    long passing = -(initialCount >> 5);
+    int input = 0;
+    for (; input < planes.additionEnd; input += ScoreFilter.STEP_SIZE) {
+      long first = words[planes.findPlane(input, row) + w];
+      long second = words[planes.findPlane(input + 1, row) + w];
+      long two = words[planes.findPlane(input + 2, row) + w];
+      long four = words[planes.findPlane(input + 3, row) + w];
+      long carry = (first & second) | ((first ^ second) & ones);
+      ones ^= first ^ second;
+      long odd = carry ^ two;
+      carry = (carry & two) | (odd & twos);
+      twos ^= odd;
+      odd = carry ^ four;
+      carry = (carry & four) | (odd & fours);
+      fours ^= odd;
+      passing |= carry & eights & sixteens;
+      sixteens ^= carry & eights;
+      eights ^= carry;
+    }
+    for (; input < planes.ruleEnd; input += ScoreFilter.STEP_SIZE) {
+      passing |=
+          words[planes.findPlane(input, row) + w]
+              & words[planes.findPlane(input + 1, row) + w]
+              & words[planes.findPlane(input + 2, row) + w]
+              & ~words[planes.findPlane(input + 3, row) + w];
+    }
+    for (; input < planes.inputEnd; input++) {
+      passing &= ~words[planes.findPlane(input, row) + w];
+    }
+    return passing & words[BitPlanes.FULL_PLANE * BitPlanes.TILE_WORD_COUNT + w];
   }
 
   @Override

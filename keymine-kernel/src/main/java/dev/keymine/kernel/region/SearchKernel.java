@@ -56,11 +56,19 @@ public interface SearchKernel {
       long[] records, int[] rows, int start, int end, int wordCount, long[] differences);
 
   /**
-   * Writes the pairs of a row from {@code start} to {@code end} and a later one that pass {@code
-   * screen}, each as two indexes in {@code group}, and returns their number. The range is a
-   * multiple of eight long, and {@code pairs} has room for its product with the group's size.
+   * Writes, for each row from {@code start} to {@code end}, the words from {@code firstWord} to
+   * {@code endWord} of the rows of the tile with which it passes the filter of {@code planes}. Word
+   * {@code w} of a row is {@code masks[row % 64 * BitPlanes.TILE_WORD_COUNT + w]}, and its other
+   * words may be overwritten.
    */
-  int screenPairs(PairScreen screen, Signatures group, int start, int end, long[] pairs);
+  void scorePairs(
+      BitPlanes planes,
+      int start,
+      int end,
+      int threshold,
+      int firstWord,
+      int endWord,
+      long[] masks);
 
   /**
    * Copies the accepted sets of {@code source[0]} to {@code target[0]} from {@code targetStart} on,

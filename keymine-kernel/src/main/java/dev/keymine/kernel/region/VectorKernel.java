@@ -22,8 +22,6 @@ final class VectorKernel extends ScalarKernel {
   /** Two lanes gain nothing on loops that compress vectors, and NEON has no such instruction. */
   private static final boolean COMPRESSES = LANE_COUNT > 2;
 
-  private static final long[] LANE_INDEXES = {0, 1, 2, 3, 4, 5, 6, 7};
-
   /** A constructor call would make the verifier of the caller load this class. */
   static SearchKernel create() {
     return new VectorKernel();
@@ -180,48 +178,70 @@ final class VectorKernel extends ScalarKernel {
     }
   }
 
-  /** Counts the differing fields first, which leaves a fifth of the pairs to the table. */
   @Override
-  public int screenPairs(PairScreen screen, Signatures group, int start, int end, long[] pairs) {
-    if (!COMPRESSES) {
-      return super.screenPairs(screen, group, start, end, pairs);
+  public void scorePairs(
+      BitPlanes planes,
+      int start,
+      int end,
+      int threshold,
+      int firstWord,
+      int endWord,
+      long[] masks) {
+    for (int w = firstWord & -LANE_COUNT; w < endWord; w += LANE_COUNT) {
+      scoreWords(planes, start, end, w, ScoreFilter.MAX_THRESHOLD - threshold, masks);
     }
-    return screen.retainPassing(
-        group.words, pairs, listClosePairs(screen, group, start, end, pairs));
   }
 
-  private static int listClosePairs(
-      PairScreen screen, Signatures group, int start, int end, long[] pairs) {
-    long[] signatures = group.words;
-    long[] limits = group.distanceLimits;
-    int size = group.size;
-    LongVector lowBits = LongVector.broadcast(WORDS, screen.lowBits);
-    LongVector highBits = LongVector.broadcast(WORDS, screen.highBits);
-    LongVector lanes = LongVector.fromArray(WORDS, LANE_INDEXES, 0);
-    int count = 0;
-    // The lanes are the earlier rows, so that the inner loop ends only once for eight of them.
-    for (int i = start; i < end; i += LANE_COUNT) {
-      LongVector rows = LongVector.fromArray(WORDS, signatures, i);
-      LongVector rowLimits = LongVector.fromArray(WORDS, limits, i);
-      for (int j = i + 1; j < size; j++) {
-        LongVector difference =
-            rows.lanewise(VectorOperators.XOR, LongVector.broadcast(WORDS, signatures[j]));
-        VectorMask<Long> close =
-            difference
-                .and(lowBits)
-                .add(lowBits)
-                .or(difference)
-                .and(highBits)
-                .lanewise(VectorOperators.BIT_COUNT)
-                .lt(rowLimits.max(LongVector.broadcast(WORDS, limits[j])));
-        lanes
-            .add(LongVector.broadcast(WORDS, (long) j << 32 | i))
-            .compress(close)
-            .intoArray(pairs, count);
-        count += close.trueCount();
+  private static void scoreWords(
+      BitPlanes planes, int start, int end, int w, long initialCount, long[] masks) {
+    long[] words = planes.words;
+    for (int row = start; row < end; row++) {
+      LongVector ones = LongVector.broadcast(WORDS, -(initialCount & 1));
+      LongVector twos = LongVector.broadcast(WORDS, -(initialCount >> 1 & 1));
+      LongVector fours = LongVector.broadcast(WORDS, -(initialCount >> 2 & 1));
+      LongVector eights = LongVector.broadcast(WORDS, -(initialCount >> 3 & 1));
+      LongVector sixteens = LongVector.broadcast(WORDS, -(initialCount >> 4 & 1));
+      LongVector passing = LongVector.broadcast(WORDS, -(initialCount >> 5));
+      int input = 0;
+      for (; input < planes.additionEnd; input += ScoreFilter.STEP_SIZE) {
+        LongVector first = LongVector.fromArray(WORDS, words, planes.findPlane(input, row) + w);
+        LongVector second =
+            LongVector.fromArray(WORDS, words, planes.findPlane(input + 1, row) + w);
+        LongVector two = LongVector.fromArray(WORDS, words, planes.findPlane(input + 2, row) + w);
+        LongVector four = LongVector.fromArray(WORDS, words, planes.findPlane(input + 3, row) + w);
+        LongVector odd = first.lanewise(VectorOperators.XOR, second);
+        LongVector carry = first.and(second).or(odd.and(ones));
+        ones = ones.lanewise(VectorOperators.XOR, odd);
+        odd = carry.lanewise(VectorOperators.XOR, two);
+        carry = carry.and(two).or(odd.and(twos));
+        twos = twos.lanewise(VectorOperators.XOR, odd);
+        odd = carry.lanewise(VectorOperators.XOR, four);
+        carry = carry.and(four).or(odd.and(fours));
+        fours = fours.lanewise(VectorOperators.XOR, odd);
+        LongVector highCarry = carry.and(eights);
+        eights = eights.lanewise(VectorOperators.XOR, carry);
+        passing = passing.or(highCarry.and(sixteens));
+        sixteens = sixteens.lanewise(VectorOperators.XOR, highCarry);
       }
+      for (; input < planes.ruleEnd; input += ScoreFilter.STEP_SIZE) {
+        LongVector rhs = LongVector.fromArray(WORDS, words, planes.findPlane(input + 3, row) + w);
+        passing =
+            LongVector.fromArray(WORDS, words, planes.findPlane(input, row) + w)
+                .and(LongVector.fromArray(WORDS, words, planes.findPlane(input + 1, row) + w))
+                .and(LongVector.fromArray(WORDS, words, planes.findPlane(input + 2, row) + w))
+                .and(rhs.lanewise(VectorOperators.XOR, -1L))
+                .or(passing);
+      }
+      for (; input < planes.inputEnd; input++) {
+        LongVector excluded = LongVector.fromArray(WORDS, words, planes.findPlane(input, row) + w);
+        passing = passing.and(excluded.lanewise(VectorOperators.XOR, -1L));
+      }
+      passing
+          .and(
+              LongVector.fromArray(
+                  WORDS, words, BitPlanes.FULL_PLANE * BitPlanes.TILE_WORD_COUNT + w))
+          .intoArray(masks, row % Long.SIZE * BitPlanes.TILE_WORD_COUNT + w);
     }
-    return count;
   }
 
   @Override

@@ -114,7 +114,11 @@ class LargeGroupTest {
         RegionRound.searchPartitions(
             kernels,
             stream.createTask(
-                region, route, knownSets, Integer.MAX_VALUE, new RoundLimits(8192, 7, 1)),
+                region,
+                route,
+                knownSets,
+                Integer.MAX_VALUE,
+                new RoundLimits(8192, 7, 1, /* forcesScreens= */ false)),
             new long[][] {stream.packRecords(stream.rows)},
             new boolean[1],
             new CountingMemory(1L << 32),

@@ -11,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,10 @@ final class RandomStream {
   final boolean nullsDistinct;
   final ColumnSet empty;
   final ColumnSet sentColumns;
-  final RecordLayout layout;
+  RecordLayout layout;
+
+  /** By bit. */
+  final List<ColumnSet> closures = new ArrayList<>();
 
   /** By row and column. */
   final List<long[]> rows = new ArrayList<>();
@@ -45,7 +49,8 @@ final class RandomStream {
         Arrays.stream(columns)
             .map(_ -> 1 + random.nextInt(random.nextBoolean() ? 4 : maxCodeBits))
             .toArray();
-    layout = RecordLayout.create(0, columns, codeBits).appendField(RecordLayout.NEW_ROW_COLUMN, 1);
+    layout = createLayout(columns, codeBits);
+    IntStream.range(0, columnCount + 2).forEach(bit -> closures.add(empty.with(bit)));
     for (int count = random.nextInt(2, maxRowCount); count > 0; count--) {
       rows.add(new long[columnCount + 1]);
     }
@@ -59,6 +64,15 @@ final class RandomStream {
         row[column] = values[random.nextDouble() < heavyShare ? 0 : random.nextInt(values.length)];
       }
     }
+  }
+
+  void setCodeBits(IntUnaryOperator codeBitsByColumn) {
+    int[] columns = sentColumns.toArray();
+    layout = createLayout(columns, Arrays.stream(columns).map(codeBitsByColumn).toArray());
+  }
+
+  private static RecordLayout createLayout(int[] columns, int[] codeBits) {
+    return RecordLayout.create(0, columns, codeBits).appendField(RecordLayout.NEW_ROW_COLUMN, 1);
   }
 
   int drawColumn() {
@@ -83,7 +97,7 @@ final class RandomStream {
         region,
         route,
         sentColumns,
-        IntStream.range(0, columnCount + 2).mapToObj(bit -> empty.with(bit)).toList(),
+        closures,
         BranchPlanner.selectSets(new KernelSelector(new ScalarKernel()), sets, region),
         region.rhs(),
         witnessBudget,

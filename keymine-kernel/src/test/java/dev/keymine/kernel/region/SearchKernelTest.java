@@ -75,7 +75,10 @@ class SearchKernelTest {
       }
       RoundLimits limits =
           new RoundLimits(
-              2 << 3 * random.nextInt(5), 1 << random.nextInt(6), 1 << random.nextInt(14));
+              2 << 3 * random.nextInt(5),
+              1 << random.nextInt(6),
+              1 << random.nextInt(14),
+              /* forcesScreens= */ seed % 3 == 0);
       CountingMemory memory = new CountingMemory(1L << random.nextInt(22, 30));
 
       RoundResult result =

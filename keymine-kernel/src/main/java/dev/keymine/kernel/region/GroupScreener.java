@@ -1,0 +1,225 @@
+package dev.keymine.kernel.region;
+
+import dev.keymine.kernel.record.CodeSource;
+import dev.keymine.kernel.region.ScoreFilter.RareRhs;
+import java.util.Arrays;
+
+/** One thread's application of {@link PairScreen}s to groups, one tile of rows after another. */
+final class GroupScreener {
+  /** The kernel scores this many rows against a tile in one call. */
+  private static final int BLOCK_SIZE = Long.SIZE;
+
+  private static final int MASK_COUNT = BLOCK_SIZE * BitPlanes.TILE_WORD_COUNT;
+
+  /** The usual code of a column is the majority of this many rows. */
+  private static final int VOTE_COUNT = 15;
+
+  private final RoundState round;
+  private final PairFilter filter;
+  private final BitPlanes planes = new BitPlanes();
+
+  /** By row of a block, the rows of the tile with which it passes. */
+  private final long[] masks = new long[MASK_COUNT];
+
+  private final int[] maskIndexes = new int[MASK_COUNT + 1];
+  private final long[] codes = new long[BitPlanes.TILE_SIZE];
+
+  /** Agree sets, each followed by its rows. */
+  private final SetBuffer pairs;
+
+  private final int[] openIndexes = new int[PairFilter.BATCH_SIZE + MASK_COUNT];
+
+  /** The rows of the group by ascending threshold, and by threshold the end of its rows. */
+  private int[] rows = {};
+
+  private final int[] thresholdEnds = new int[ScoreFilter.MAX_THRESHOLD + 2];
+  private byte[] thresholds = {};
+  private long scorePassCount;
+  private long patternPassCount;
+
+  /** In the unit of {@link RoundResult#workCount}. */
+  long workCount;
+
+  GroupScreener(RoundState round, PairFilter filter) {
+    this.round = round;
+    this.filter = filter;
+    pairs = new SetBuffer(round.comparator.setWordCount + 1);
+    pairs.reserveSets(openIndexes.length + SearchKernel.BLOCK_WORD_COUNT);
+  }
+
+  /**
+   * Hands to the filter the passing pairs of {@code group} that have one of its first {@code
+   * partnerCount} rows. It leaves out the rest once the round is cancelled.
+   */
+  void screenGroup(
+      PairScreen screen,
+      RecordArray records,
+      int[] groupRows,
+      GroupStack.Group group,
+      int partnerCount) {
+    int size = group.getSize();
+    sortRows(screen.scores, records, groupRows, group, partnerCount < size - 1);
+    planes.loadRows(screen.scores, records, rows, size);
+    scorePassCount = 0;
+    patternPassCount = 0;
+    for (int tile = 0; tile < size && !round.isCancelled(); tile += BitPlanes.TILE_SIZE) {
+      int tileEnd = Math.min(size, tile + BitPlanes.TILE_SIZE);
+      int rowEnd = Math.min(partnerCount, tileEnd - 1);
+      planes.fillTile(tile, tileEnd);
+      for (int block = 0; block < rowEnd; block += BLOCK_SIZE) {
+        int maskCount = scoreBlock(block, Math.min(rowEnd, block + BLOCK_SIZE), tile, tileEnd);
+        while (maskCount > 0) {
+          maskCount = listPairs(maskCount, block, tile);
+          if (pairs.size >= PairFilter.BATCH_SIZE) {
+            flushPairs(screen, records, group.node());
+          }
+        }
+      }
+      planes.clearTile(tile, tileEnd);
+    }
+    flushPairs(screen, records, group.node());
+    screen.updatePassRates(
+        GroupMethod.countPairs(size, partnerCount), scorePassCount, patternPassCount);
+    workCount +=
+        scorePassCount + (long) GroupMethod.estimateScoringCost(screen.scores, size, partnerCount);
+  }
+
+  /**
+   * Orders the rows so that the earlier row of each pair has its threshold. A pair differs on a
+   * rare RHS only if one of its rows lacks the usual code.
+   *
+   * @param keepsOrder whether all rows get the lowest threshold instead
+   */
+  private void sortRows(
+      ScoreFilter scores,
+      RecordArray records,
+      int[] groupRows,
+      GroupStack.Group group,
+      boolean keepsOrder) {
+    int size = group.getSize();
+    if (rows.length < size) {
+      rows = new int[Integer.highestOneBit(2 * size - 1)];
+      thresholds = new byte[rows.length];
+    }
+    Arrays.fill(thresholdEnds, 0);
+    if (keepsOrder || scores.rareRhs.isEmpty()) {
+      System.arraycopy(groupRows, group.start(), rows, 0, size);
+      Arrays.fill(thresholdEnds, scores.getMinThreshold(), thresholdEnds.length, size);
+      return;
+    }
+    Arrays.fill(thresholds, 0, size, (byte) scores.threshold);
+    for (RareRhs rare : scores.rareRhs) {
+      lowerThresholds(rare, records, groupRows, group);
+    }
+    for (int i = 0; i < size; i++) {
+      thresholdEnds[thresholds[i] + 1]++;
+    }
+    for (int threshold = 1; threshold < thresholdEnds.length; threshold++) {
+      thresholdEnds[threshold] += thresholdEnds[threshold - 1];
+    }
+    for (int i = 0; i < size; i++) {
+      rows[thresholdEnds[thresholds[i]]++] = groupRows[group.start() + i];
+    }
+  }
+
+  private void lowerThresholds(
+      RareRhs rare, RecordArray records, int[] groupRows, GroupStack.Group group) {
+    long usualCode = 0;
+    for (int start = 0; start < group.getSize(); start += codes.length) {
+      int count = Math.min(codes.length, group.getSize() - start);
+      records.readCodes(groupRows, group.start() + start, count, rare.column(), codes);
+      usualCode = start == 0 ? findUsualCode(Math.min(count, VOTE_COUNT)) : usualCode;
+      for (int i = 0; i < count; i++) {
+        long difference = codes[i] ^ usualCode;
+        int equal = (int) (((difference - 1) & ~difference) >>> 63);
+        thresholds[start + i] =
+            (byte)
+                Math.min(
+                    thresholds[start + i], rare.threshold() + equal * ScoreFilter.MAX_THRESHOLD);
+      }
+    }
+  }
+
+  /**
+   * Returns the majority of the first {@code count} codes if there is one, and any other if not.
+   */
+  private long findUsualCode(int count) {
+    long code = 0;
+    for (int i = 0, lead = 0; i < count; i++) {
+      code = lead == 0 ? codes[i] : code;
+      lead += code == codes[i] ? 1 : -1;
+    }
+    // Two distinct NULLs differ, so no row may count as usual for having one.
+    return round.comparator.nullsDistinct && code == CodeSource.NULL_CODE ? -1 : code;
+  }
+
+  /**
+   * Scores the rows from {@code start} to {@code end} against the later rows of a tile, and returns
+   * the number of {@link #maskIndexes}, which list the words that are not zero.
+   */
+  private int scoreBlock(int start, int end, int tile, int tileEnd) {
+    int firstWord = Math.max(0, start - tile) / Long.SIZE;
+    int endWord = Math.ceilDiv(tileEnd - tile, Long.SIZE);
+    for (int threshold = 0, from = start; from < end; threshold++) {
+      int to = Math.min(end, thresholdEnds[threshold]);
+      if (to > from) {
+        round
+            .kernels
+            .getKernel()
+            .scorePairs(planes, from, to, threshold, firstWord, endWord, masks);
+        from = to;
+      }
+    }
+    for (int i = 0; start >= tile && i < end - start; i++) {
+      masks[i * BitPlanes.TILE_WORD_COUNT + firstWord] &= -2L << i;
+    }
+    int count = 0;
+    for (int w = firstWord; w < endWord; w++) {
+      for (int i = w;
+          i < (end - start) * BitPlanes.TILE_WORD_COUNT;
+          i += BitPlanes.TILE_WORD_COUNT) {
+        maskIndexes[count] = i;
+        count += (int) ((masks[i] | -masks[i]) >>> 63);
+      }
+    }
+    return count;
+  }
+
+  /** Lists one pair of each listed mask, and returns the number of masks that have more. */
+  private int listPairs(int maskCount, int block, int tile) {
+    long[] target = pairs.words[pairs.words.length - 1];
+    int offset = pairs.size;
+    int count = 0;
+    for (int i = 0; i < maskCount; i++) {
+      int index = maskIndexes[i];
+      long mask = masks[index];
+      int word = index & (BitPlanes.TILE_WORD_COUNT - 1);
+      int other = tile + word * Long.SIZE + Long.numberOfTrailingZeros(mask);
+      target[offset + i] =
+          (long) rows[block + index / BitPlanes.TILE_WORD_COUNT] << 32 | rows[other];
+      mask &= mask - 1;
+      masks[index] = mask;
+      maskIndexes[count] = index;
+      count += (int) ((mask | -mask) >>> 63);
+    }
+    pairs.size += maskCount;
+    return count;
+  }
+
+  private void flushPairs(PairScreen screen, RecordArray records, PlanNode node) {
+    records.comparePairs(pairs, 0);
+    int count = screen.patterns.listOpenPairs(pairs, openIndexes);
+    long[] source = pairs.words[pairs.words.length - 1];
+    for (int start = 0; start < count; start += PairFilter.MAX_ADDED_COUNT) {
+      int end = Math.min(count, start + PairFilter.MAX_ADDED_COUNT);
+      int offset = filter.addPairs(node, end - start) - start;
+      long[] target = filter.getRows();
+      for (int i = start; i < end; i++) {
+        target[offset + i] = source[openIndexes[i]];
+      }
+    }
+    scorePassCount += pairs.size;
+    patternPassCount += count;
+    pairs.size = 0;
+  }
+}

@@ -1,0 +1,128 @@
+package dev.keymine.kernel.region;
+
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ItemBlock;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A condition that every pair meets that refutes something new in a region, and that {@link
+ * BitPlanes} test for hundreds of pairs at once. A pair's <em>score</em> is the sum of the weights
+ * of the columns on which it agrees. It passes if that reaches the threshold of an RHS on which it
+ * differs, or if it violates one of the rules.
+ */
+final class ScoreFilter {
+  static final int MAX_WEIGHT = 7;
+  static final int MAX_THRESHOLD = 32;
+  static final int MAX_RULE_LHS_SIZE = 3;
+
+  /** The weights of the inputs of one addition. */
+  private static final int[] INPUT_WEIGHTS = {1, 1, 2, 4};
+
+  /** The inputs of an addition, and those of a rule. */
+  static final int STEP_SIZE = 4;
+
+  /** The inputs on which no pair agrees, and on which all do. */
+  static final int NO_PAIRS = -2;
+
+  static final int ALL_PAIRS = -1;
+
+  /** The threshold of all right-hand sides but {@link #rareRhs}. */
+  final int threshold;
+
+  final List<RareRhs> rareRhs;
+  final List<Source> sources = new ArrayList<>();
+
+  /**
+   * Indexes of {@link #sources}: those of the additions, then those of each rule with its RHS last,
+   * and then the excluded columns.
+   */
+  final int[] inputs;
+
+  final int additionEnd;
+  final int ruleEnd;
+
+  /** A rule that few pairs violate, and that some candidates below the threshold extend. */
+  record Rule(ColumnSet lhs, int rhsBit) {}
+
+  /** An RHS that has one value on most rows, and a lower threshold. */
+  record RareRhs(int column, int threshold) {}
+
+  /**
+   * A column as an input. Different codes may count as equal, unless it is {@code exact}, in which
+   * case equal ones may count as different. Either error only lets more pairs pass.
+   */
+  record Source(int column, boolean exact) {}
+
+  /**
+   * Creates a filter.
+   *
+   * @param weights by index in {@code columns}
+   * @param excluded columns whose pairs need not pass
+   */
+  ScoreFilter(
+      int[] columns,
+      int[] weights,
+      int threshold,
+      List<RareRhs> rareRhs,
+      List<Rule> rules,
+      ColumnSet excluded) {
+    this.threshold = threshold;
+    this.rareRhs = rareRhs;
+    List<Integer> indexes = new ArrayList<>();
+    int[] remaining = weights.clone();
+    for (boolean done = false; !done; ) {
+      int[] step = new int[STEP_SIZE];
+      for (int i = STEP_SIZE - 1; i >= 0; i--) {
+        int index = findAddend(remaining, INPUT_WEIGHTS[i]);
+        step[i] = index < 0 ? NO_PAIRS : addSource(columns[index], /* exact= */ false);
+        if (index >= 0) {
+          remaining[index] -= INPUT_WEIGHTS[i];
+        }
+      }
+      for (int input : step) {
+        indexes.add(input);
+      }
+      done = findAddend(remaining, 1) < 0;
+    }
+    additionEnd = indexes.size();
+    for (Rule rule : rules) {
+      int[] lhs = rule.lhs.toArray();
+      for (int i = 0; i < MAX_RULE_LHS_SIZE; i++) {
+        indexes.add(i < lhs.length ? addSource(lhs[i], /* exact= */ false) : ALL_PAIRS);
+      }
+      indexes.add(
+          rule.rhsBit == ItemBlock.KEY_BIT ? NO_PAIRS : addSource(rule.rhsBit, /* exact= */ true));
+    }
+    ruleEnd = indexes.size();
+    for (int column : excluded.toArray()) {
+      indexes.add(addSource(column, /* exact= */ true));
+    }
+    inputs = indexes.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** Returns the lowest threshold of any RHS. */
+  int getMinThreshold() {
+    return rareRhs.isEmpty() ? threshold : rareRhs.getFirst().threshold;
+  }
+
+  /** Returns a weight that has the bit {@code inputWeight}, or else the largest above it, or -1. */
+  private static int findAddend(int[] weights, int inputWeight) {
+    int best = -1;
+    for (int i = 0; i < weights.length; i++) {
+      if ((weights[i] & inputWeight) != 0) {
+        return i;
+      }
+      best = weights[i] > inputWeight && (best < 0 || weights[i] > weights[best]) ? i : best;
+    }
+    return best;
+  }
+
+  private int addSource(int column, boolean exact) {
+    Source source = new Source(column, exact);
+    if (!sources.contains(source)) {
+      sources.add(source);
+    }
+    return sources.indexOf(source);
+  }
+}
