@@ -8,11 +8,14 @@ import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.testing.reference.ReferenceProfiler;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -163,22 +166,40 @@ class TableShapesTest {
 
   @Test
   void limitsTheWitnessesAndProbesOnRareFieldsWithMaxLhs() throws IOException {
-    RandomTable table =
-        createTable(
-            40_000,
-            row ->
-                createRow(
-                    70,
-                    c ->
-                        c < 6
-                            ? "" + random.nextInt(4 << c)
-                            : random.nextInt(2000) == 0 ? "" + random.nextInt(5) : null));
+    RandomTable table = createRareFieldTable();
 
     JobOutcome outcome = runJob(table, 1, /* nullsDistinct= */ false, /* maxLhs= */ 2);
 
     assertThat(outcome.result().checkedLevel()).isEqualTo(2);
     assertThat(getCount(outcome, "witness_queries")).isLessThan(40);
     assertThat(getCount(outcome, "probes")).isLessThan(5);
+  }
+
+  @Test
+  void resumesTheWitnessesIfTheRegionsStall() throws IOException {
+    RandomTable table = createRareFieldTable();
+    List<String> expected =
+        EngineScenario.listItems(runJob(table, 1, /* nullsDistinct= */ false).result());
+    AtomicLong clockNanos = new AtomicLong();
+    SearchConfig fastClock =
+        SearchConfig.builder()
+            .setNanoClock(() -> clockNanos.addAndGet(Duration.ofMinutes(1).toNanos()))
+            .build();
+    Path directory = Files.createDirectory(root.resolve("stalled"));
+    EngineScenario scenario = new EngineScenario(1, 1, 0, Long.SIZE, false, fastClock);
+
+    try (LocalEngine engine = scenario.startEngine(directory)) {
+      JobOutcome outcome =
+          engine.runJob(
+              scenario.createSnapshot(engine, table, directory, random),
+              new JobOptions(
+                  -1, 0, List.of(), List.of(), false, false, JobOptions.Priority.NORMAL, 0),
+              _ -> {},
+              fastClock);
+
+      assertThat(getCount(outcome, "witness_resumptions")).isPositive();
+      assertThat(EngineScenario.listItems(outcome.result())).isEqualTo(expected);
+    }
   }
 
   @Test
@@ -198,6 +219,16 @@ class TableShapesTest {
                 .stream()
                 .map(Object::toString)
                 .toList());
+  }
+
+  /** Six dense columns, and 64 that have a value on about 20 rows. */
+  private RandomTable createRareFieldTable() {
+    IntFunction<String> createValue =
+        c ->
+            c < 6
+                ? "" + random.nextInt(4 << c)
+                : random.nextInt(2000) == 0 ? "" + random.nextInt(5) : null;
+    return createTable(40_000, _ -> createRow(70, createValue));
   }
 
   /** Each flag is set on three rows, so the sampled pairs leave many flags possibly constant. */

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,8 @@ final class LatticeSearch implements AutoCloseable {
 
   /** The main pass may be interrupted by bounded passes. */
   private @Nullable PassProgress mainProgress;
+
+  private @Nullable StallGuard stallGuard;
 
   private SearchPlanner.Work work = SearchPlanner.Work.NONE;
 
@@ -271,16 +274,20 @@ final class LatticeSearch implements AutoCloseable {
     TimeoutPolicy timeout =
         timeoutNanos == 0 ? null : new TimeoutPolicy(nanoClock, Math.max(0, getRemainingNanos()));
     CostModel costs = new CostModel(session, searchState, sample, targetLevel);
+    stallGuard = null;
     if (searchState.finished.equals(FinishedRegions.LEVEL_ONE) && targetLevel > 1) {
       session.statistics.startStep("Single checks", "a few checks may imply the whole result");
-      if (new BasisSearch(
+      BooleanSupplier isOverdue = () -> timeout != null && timeout.isUnderReview();
+      BasisSearch basis =
+          new BasisSearch(
               session,
               session.table,
               session.stages,
               searchState,
               regions.getFingerprintValidator(),
-              costs)
-          .searchLattice(targetLevel, () -> timeout != null && timeout.isUnderReview())) {
+              costs);
+      stallGuard = new StallGuard(nanoClock, costs, basis.getWitnessSearch(), isOverdue);
+      if (basis.searchLattice(targetLevel, isOverdue)) {
         searchState.finished = searchState.finished.addLevel(targetLevel);
       }
     }
@@ -362,9 +369,13 @@ final class LatticeSearch implements AutoCloseable {
             : new PassProgress(nanoClock, this::reportProgress);
     mainProgress = level == targetLevel ? progress : mainProgress;
     progress.startPass(searchState, pass);
+    BooleanSupplier searchPivots =
+        () -> regions.searchPivots(() -> searchState.getOpenRegion(level), progress);
     if (searchState.finished.level() >= level
         || searchCandidates(level, regions)
-        || regions.searchPivots(() -> searchState.getOpenRegion(level), progress)) {
+        || (stallGuard == null || level != targetLevel
+            ? searchPivots.getAsBoolean()
+            : stallGuard.runPass(progress, searchPivots))) {
       searchState.finished = searchState.finished.addLevel(level);
     }
     work =

@@ -27,7 +27,7 @@ final class PassProgress implements RegionScheduler.Listener {
   private @Nullable SearchState state;
   private SearchPlanner.@Nullable Pass pass;
   private long initialWork;
-  private long lastNanos;
+  private volatile long lastNanos;
   private long elapsedNanos;
   private int finishedCount;
   private int remainingCount;
@@ -48,6 +48,11 @@ final class PassProgress implements RegionScheduler.Listener {
   /** Returns the work since {@link #startPass}. */
   double getWork() {
     return (double) (Objects.requireNonNull(state).getWork() - initialWork);
+  }
+
+  /** Returns when the pass started or last finished a pivot. Thread-safe. */
+  long getLastNanos() {
+    return lastNanos;
   }
 
   int getFinishedCount() {

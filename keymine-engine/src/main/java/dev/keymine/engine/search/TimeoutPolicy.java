@@ -54,6 +54,9 @@ final class TimeoutPolicy {
     long lastNanos =
         endNanos
             - Math.clamp(SINGLE_LEVEL_TIME.toNanos(), availableNanos / 4, availableNanos / 3 * 2);
+    // A pass that starts late needs some time for a first estimate.
+    long firstNanos =
+        endNanos - Math.min(endNanos - reviewNanos, availableNanos - availableNanos / 4);
     return () -> {
       double seconds = remainingSeconds.getAsDouble();
       boolean isTooSlow =
@@ -61,7 +64,7 @@ final class TimeoutPolicy {
               ? pivotCount > MAX_UNMEASURED_PIVOT_COUNT
               : !fitsRemainingTime(seconds / TOO_SLOW_FACTOR);
       long nowNanos = nanoClock.getAsLong();
-      return Math.min(lastNanos - nowNanos, isTooSlow ? reviewNanos - nowNanos : Long.MAX_VALUE);
+      return Math.min(lastNanos - nowNanos, isTooSlow ? firstNanos - nowNanos : Long.MAX_VALUE);
     };
   }
 }

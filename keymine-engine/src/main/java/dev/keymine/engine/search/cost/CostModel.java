@@ -30,6 +30,7 @@ public final class CostModel {
   /** What a row of a wide shuffle costs apart from its codes. */
   private static final int WIDE_ROW_OVERHEAD_BYTES = 4;
 
+  private static final double WORK_PER_THREAD_SECOND = 3e7;
   private static final int SCANNED_SETS_PER_WORK = 8;
 
   private final ClusterSession session;
@@ -61,7 +62,7 @@ public final class CostModel {
 
     /** Returns the most work that {@link #canSpend} accepts, which may be negative. */
     public double getRemainingWork() {
-      return share * estimateRegionWork(Double.POSITIVE_INFINITY) - spentWork;
+      return share * estimateRegionWork() - spentWork;
     }
 
     public void addCost(double work) {
@@ -84,6 +85,11 @@ public final class CostModel {
     streams = new StreamFactory(session, session.table, state.space);
   }
 
+  /** Returns the most columns of an LHS that the job asks for. */
+  public int getLevel() {
+    return level;
+  }
+
   /** Returns a budget of {@code share} of the regions' work, whose costs go to a job's counter. */
   public Budget createBudget(String counterName, double share) {
     return new Budget(counterName, share);
@@ -96,6 +102,18 @@ public final class CostModel {
   public double estimatePlanningWork(List<Item> candidates) {
     double nodeCount = candidates.stream().mapToInt(item -> item.lhs().size()).sum();
     return nodeCount * state.cover.countSets() / SCANNED_SETS_PER_WORK;
+  }
+
+  /** Returns the work of the search by regions on the present cover. */
+  public double estimateRegionWork() {
+    return estimateRegionWork(Double.POSITIVE_INFINITY);
+  }
+
+  /** Returns the work that all reducers do in one second. */
+  public double estimateWorkPerSecond() {
+    return WORK_PER_THREAD_SECOND
+        * session.workers.getMaxThreadCount()
+        * session.workers.listReducerIds().size();
   }
 
   /** Returns the pivots that a search by regions would start with. */

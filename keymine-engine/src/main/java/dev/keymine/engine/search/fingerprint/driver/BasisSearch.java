@@ -49,13 +49,12 @@ public final class BasisSearch {
   private static final int MAX_UNPRODUCTIVE_COUNT = 2;
 
   private final JobContext job;
-  private final EncodedTable table;
-  private final StageRunner stages;
   private final SearchState state;
   private final FingerprintValidator validator;
   private final CostModel costs;
   private final CostModel.Budget budget;
   private final NearDuplicateProber prober;
+  private final MaximalWitnessSearch witnesses;
 
   private final Random random = new Random(1);
   private int heldCount = PRIOR_HELD_COUNT;
@@ -73,13 +72,17 @@ public final class BasisSearch {
       FingerprintValidator validator,
       CostModel costs) {
     this.job = job;
-    this.table = table;
-    this.stages = stages;
     this.state = state;
     this.validator = validator;
     this.costs = costs;
     budget = costs.createBudget("check_work", BUDGET_SHARE);
     prober = new NearDuplicateProber(job, state, validator, costs);
+    witnesses =
+        new MaximalWitnessSearch(job, table, stages, state, prober.listIdentifiers(), costs);
+  }
+
+  public MaximalWitnessSearch getWitnessSearch() {
+    return witnesses;
   }
 
   /**
@@ -92,8 +95,6 @@ public final class BasisSearch {
     if (validator.inheritsCover()) {
       return checkCandidates(level);
     }
-    MaximalWitnessSearch witnesses =
-        new MaximalWitnessSearch(job, table, stages, state, prober.listIdentifiers(), costs, level);
     boolean startsLocally = witnesses.expectsClosePairs();
     if (startsLocally && witnesses.addWitnesses(isOverdue) && checkCandidates(level)) {
       return true;

@@ -93,6 +93,8 @@ public final class MaximalWitnessSearch {
   /** The workers that answered the last round. */
   private int workerCount;
 
+  private boolean suspended;
+
   /** One right-hand side. */
   private static final class Target {
     final int rhsBit;
@@ -116,10 +118,9 @@ public final class MaximalWitnessSearch {
       StageRunner stages,
       SearchState state,
       ColumnSet identifiers,
-      CostModel costs,
-      int level) {
+      CostModel costs) {
     budget = costs.createBudget("witness_work", BUDGET_SHARE);
-    this.level = level;
+    level = costs.getLevel();
     this.identifiers = identifiers;
     this.job = job;
     this.state = state;
@@ -172,6 +173,24 @@ public final class MaximalWitnessSearch {
     double workerRowCount = (double) job.rowCount / workerCount;
     queryWork *=
         Math.max(1, Math.min(workerRowCount, job.config.witnessRowCount()) / pilotRowCount);
+    runRounds(isOverdue);
+    return true;
+  }
+
+  /** Returns whether the search has ended for its budget alone. */
+  public boolean isSuspended() {
+    return suspended;
+  }
+
+  /** Continues a suspended search, with {@code work} more in its budget. */
+  public void resumeSearch(double work, BooleanSupplier isOverdue) {
+    job.statistics.addCount("witness_resumptions", 1);
+    budget.addYield(work);
+    runRounds(isOverdue);
+  }
+
+  private void runRounds(BooleanSupplier isOverdue) {
+    suspended = false;
     for (int count = MIN_ROUND_QUERY_COUNT;
         !targets.isEmpty() && !isOverdue.getAsBoolean();
         count *= ROUND_GROWTH) {
@@ -179,6 +198,7 @@ public final class MaximalWitnessSearch {
       if (!budget.canSpend(count * queryWork)) {
         count = Math.min(count, (int) (budget.getRemainingWork() / queryWork));
         if (count < PILOT_QUERY_COUNT) {
+          suspended = true;
           break;
         }
       }
@@ -188,7 +208,6 @@ public final class MaximalWitnessSearch {
       targets.removeIf(target -> target.missCount >= MAX_MISS_COUNT);
     }
     state.cover.compactSets(job.compute);
-    return true;
   }
 
   /** Draws for the targets in turn, and removes those that have no new candidate. */
