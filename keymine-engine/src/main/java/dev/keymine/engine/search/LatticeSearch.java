@@ -373,7 +373,7 @@ final class LatticeSearch implements AutoCloseable {
         () -> regions.searchPivots(() -> searchState.getOpenRegion(level), progress);
     if (searchState.finished.level() >= level
         || searchCandidates(level, regions)
-        || (stallGuard == null || level != targetLevel
+        || ((stallGuard == null || level != targetLevel)
             ? searchPivots.getAsBoolean()
             : stallGuard.runPass(progress, searchPivots))) {
       searchState.finished = searchState.finished.addLevel(level);
