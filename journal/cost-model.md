@@ -34,9 +34,16 @@ is only 1/32. A full estimate took 20 to 350 ms without the startup cache. The w
   square of the share that has held, they run 29 and 33.
 - **It is too low on tiny tables with long candidates.** Without a term for their plans, `diagonal` went to the regions and took 3.3 s instead of 2.1.
 
+- **It can be far too low.** We first left out any safeguard, since an interruption loses the running pivots. On 600 flags of 3 rows each, the pilot's 8 queries then cost more than their credit, the estimate was 6 million units,
+  and the regions had not finished after 20 s, in some runs. The credit now grows with the square of the columns, which fixed that table, and `StallGuard` covers the next one.
+
+## Timeouts
+
+The witnesses ignored `--timeout`, and single levels got only its last quarter. To keep what `--max-lhs` finishes in half the time, they need about two thirds. Giving them that always would cost the whole result of every job that needs
+over a third of its timeout. So `TimeoutPolicy` ends a pass early only on evidence. A pass whose early estimate is too optimistic still runs to 75%.
+
 ## Not built
 
-- **Interrupting a stalled pass to resume the witnesses** would bound the harm of an estimate that is too low. But it loses the running pivots, and wide sparse tables with large results have the longest pivots.
 - **A clock as the unit.** It would need no calibration, but the choices, and so the tests' counters, would vary with the load.
 
 ## Results

@@ -13,3 +13,19 @@ The count for a sparse RHS needs only its own rows and the groups' sizes. A dens
 and the LHS has at most 12 bits of selectivity.
 
 That finished in 28 CPU seconds, without the startup cache. 31% of them listed the same rows again for each request of 262,144 items, so requests now have up to 2 million.
+The job then takes 4.8 s on 4 cores, with 4,380 dependencies.
+
+## Plans on more than 63 columns
+
+Adding a column to the tail copied every word of every agree set. That was 46% of the samples on 100 columns, and 49 to 65% on 600 rare flags. On such tables nearly all sets contain the column, so the loop now reads one word of each,
+and replaces a removed set by the last. The search of 100,000 x 100 rarely filled columns fell from 45 to 26 CPU seconds, in one build with a faster enumeration, whose whole phase had taken about 8. On the dense table flight (1,000 x 109) it is unchanged at 1.8 to 1.9.
+
+## The first row of a group
+
+A group's partners are the rows that differ from its first on an RHS. If the first row is itself one of the few with a value, all rows are partners. On 500,000 rows with identifiers that are unique or NULL, we counted the pairs
+that the best of four first rows would leave: 210 million compared pairs instead of 273, and 98 million screened ones instead of 370. A group of 96 rows or more now tries up to three. The counted work fell from 532-652 to 424 million.
+
+Taking the partners from an excluded column instead would remove only 5% more there, and was not built.
+
+That table is still the slowest of its kind. Its groups have 5 to 15 branches on which most pairs agree, since they are NULL, so splitting does not pay and each partner is compared with its whole group.
+Not tried: one bit for a column that is unique or NULL, which would shorten its records from 7 words to 4.

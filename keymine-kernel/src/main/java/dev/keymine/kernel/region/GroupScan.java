@@ -20,6 +20,11 @@ final class GroupScan {
   /** All rows are partners if over half of this many first rows differ. */
   private static final int TRIAL_ROW_COUNT = 16;
 
+  /** A group of this size tries up to {@link #MAX_TRIAL_COUNT} rows as its first. */
+  private static final int MIN_RETRIED_SIZE = 96;
+
+  private static final int MAX_TRIAL_COUNT = 3;
+
   /** The rows that were scanned. */
   long rowCount;
 
@@ -73,14 +78,28 @@ final class GroupScan {
     if (end - start < MIN_COMPARED_SIZE) {
       return;
     }
-    differingCount = 0;
-    addDifferingRows(TRIAL_ROW_COUNT, rhs.words());
-    if (differingCount > TRIAL_ROW_COUNT * 3 / 4) {
-      differingCount = MAX_LISTED_COUNT;
+    int trialCount = end - start < MIN_RETRIED_SIZE ? 1 : MAX_TRIAL_COUNT;
+    for (int trial = 1; !tryFirstRow(rhs) && trial < trialCount; trial++) {
+      // The first row may be one of the few that differ from the others.
+      int position = start + trial * ((end - start) / MAX_TRIAL_COUNT);
+      int row = rows[position];
+      rows[position] = rows[start];
+      rows[start] = row;
     }
     while (comparedEnd < end && differingCount < MAX_LISTED_COUNT) {
       addDifferingRows(PairFilter.BATCH_SIZE, rhs.words());
     }
+  }
+
+  /** Compares some rows with the first, and returns whether few enough of them differ. */
+  private boolean tryFirstRow(ColumnSet rhs) {
+    differingCount = 0;
+    comparedEnd = start + 1;
+    addDifferingRows(TRIAL_ROW_COUNT, rhs.words());
+    if (differingCount > TRIAL_ROW_COUNT * 3 / 4) {
+      differingCount = MAX_LISTED_COUNT;
+    }
+    return differingCount < MAX_LISTED_COUNT;
   }
 
   int getSize() {

@@ -89,19 +89,35 @@ final class Refuters {
     }
   }
 
+  /**
+   * Touches only the sets that lack {@code column}, which on a wide table are usually few. The last
+   * set takes the index of a removed one.
+   */
   private int retainWideRefuters(int column, long[] decided) {
     long[][] words = sets.words;
-    int count = 0;
-    for (int i = 0; i < sets.size; i++) {
-      long contains = words[column >>> 6][i] << ~column >> 63;
+    long[] columnWords = words[column >>> 6];
+    long columnMask = 1L << column;
+    int count = sets.size;
+    for (int i = count - 1; i >= 0; i--) {
+      if ((columnWords[i] & columnMask) != 0) {
+        continue;
+      }
       long anyKept = 0;
       for (int w = 0; w < wordCount; w++) {
-        long kept = words[wordCount + w][i] & (decided[w] | contains);
-        words[w][count] = words[w][i];
-        words[wordCount + w][count] = kept;
-        anyKept |= kept;
+        if (decided[w] != 0) {
+          anyKept |= words[wordCount + w][i] & decided[w];
+        }
       }
-      count += (int) ((anyKept | -anyKept) >>> 63);
+      if (anyKept == 0) {
+        count--;
+        for (long[] array : words) {
+          array[i] = array[count];
+        }
+      } else {
+        for (int w = 0; w < wordCount; w++) {
+          words[wordCount + w][i] &= decided[w];
+        }
+      }
     }
     return count;
   }
