@@ -15,6 +15,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [scan](scan.md) | The scan's CPU time |
 | | [parquet-reader](parquet-reader.md) | Parquet reader |
 | | [sources](sources.md) | Delta, Iceberg and S3 tables |
+| | [database-shards](database-shards.md) | Reading a sharded database table at one point in time |
 | | [foreign-formats](foreign-formats.md) | What other systems record beside their values, and the last guesses of the CSV reader |
 | | [earlier-snapshots](earlier-snapshots.md) | The migration of a snapshot of an earlier release |
 | | [hung-disk-in-a-scan](hung-disk-in-a-scan.md) | Why a scan has no timeout |

@@ -83,12 +83,23 @@
       <artifactId>iceberg-core</artifactId>
       <version>1.12.0</version>
     </dependency>
-    <!-- The drivers of JDBC catalogs. -->
+    <!-- The drivers of database shards and JDBC catalogs. -->
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
       <version>42.7.15</version>
-      <scope>runtime</scope>
+    </dependency>
+    <!-- The compiler needs the annotations of that driver, which declares them for run time only. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
+    </dependency>
+    <!-- For MySQL too, whose own driver is under the GPL. This one is under the LGPL, and stays a separate jar. -->
+    <dependency>
+      <groupId>org.mariadb.jdbc</groupId>
+      <artifactId>mariadb-java-client</artifactId>
+      <version>3.5.11</version>
     </dependency>
     <dependency>
       <groupId>org.xerial</groupId>

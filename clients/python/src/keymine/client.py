@@ -77,6 +77,7 @@ class Client:
     ) -> Snapshot:
         """Scans a table in place: globs under the workers' data roots, or an S3 or Iceberg URL.
 
+        A database table is the URL of each shard, with ``source_table``.
         Plain files need ``expect_shards``: their number, or ``"any"`` to take those that exist.
         A call that repeats ``request_id`` returns the same snapshot, if its files are unchanged.
         ``options`` are those of the API, such as ``readers``, ``where`` and ``equal_files``.

@@ -3,6 +3,7 @@ package dev.keymine.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.keymine.api.join.SnapshotBinding;
+import dev.keymine.storage.spi.DatabaseSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param resultVersion of the build that computed the result; null if there is none, and before
  *     release 0.3.0
  * @param resultWarning null unless a known fault of that build may have affected the result
+ * @param database null unless the job's own snapshot was read from a database
  */
 public record JobView(
     String id,
@@ -46,6 +48,7 @@ public record JobView(
     @Nullable String reusedJobId,
     @Nullable String resultVersion,
     @Nullable String resultWarning,
+    @Nullable DatabaseSource database,
     long submitTimeMillis,
     long startTimeMillis,
     long finishTimeMillis,
@@ -79,6 +82,7 @@ public record JobView(
     private @Nullable String reusedJobId;
     private @Nullable String resultVersion;
     private @Nullable String resultWarning;
+    private @Nullable DatabaseSource database;
     private long submitTimeMillis;
     private long startTimeMillis;
     private long finishTimeMillis;
@@ -192,6 +196,11 @@ public record JobView(
       return this;
     }
 
+    public Builder setDatabase(@Nullable DatabaseSource value) {
+      database = value;
+      return this;
+    }
+
     public Builder setResultWarning(@Nullable String resultWarning) {
       this.resultWarning = resultWarning;
       return this;
@@ -247,6 +256,7 @@ public record JobView(
           reusedJobId,
           resultVersion,
           resultWarning,
+          database,
           submitTimeMillis,
           startTimeMillis,
           finishTimeMillis,

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Forwards loopback connections, and injects a fault in the middle of one large response. */
 final class TriggerProxy implements AutoCloseable {
-  private final ServerSocket server = new ServerSocket(0, 128, InetAddress.getLoopbackAddress());
+  private final ServerSocket server;
   private final int targetPort;
   private final long triggerBytes;
   private final Runnable fault;
@@ -19,6 +19,12 @@ final class TriggerProxy implements AutoCloseable {
    * triggerBytes}.
    */
   TriggerProxy(int targetPort, long triggerBytes, Runnable fault) throws IOException {
+    this(0, targetPort, triggerBytes, fault);
+  }
+
+  /** The same on a given {@code port}. */
+  TriggerProxy(int port, int targetPort, long triggerBytes, Runnable fault) throws IOException {
+    server = new ServerSocket(port, 128, InetAddress.getLoopbackAddress());
     this.targetPort = targetPort;
     this.triggerBytes = triggerBytes;
     this.fault = fault;

@@ -15,19 +15,19 @@ import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.rule.driver.RuleJob;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.search.DiscoveryJob;
-import dev.keymine.engine.snapshot.ListFiles;
-import dev.keymine.engine.snapshot.SharedTable;
-import dev.keymine.engine.snapshot.SnapshotBuilder;
+import dev.keymine.engine.snapshot.Connector;
+import dev.keymine.engine.snapshot.DatabaseOperators;
 import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
+import dev.keymine.storage.database.DatabaseAccess;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.InputOptions;
-import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableSchema;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,6 +48,8 @@ public final class LocalEngine implements AutoCloseable {
   private static final double DRIVER_HEAP_SHARE = 0.2;
 
   private final List<WorkerEngine> workers = new ArrayList<>();
+  private final List<RequestRouter> routers = new ArrayList<>();
+  private final List<DatabaseOperators> databases = new ArrayList<>();
   private final Transport transport;
   private final long driverMemoryBytes;
 
@@ -80,6 +82,7 @@ public final class LocalEngine implements AutoCloseable {
       worker.registerHandlers(router);
       network.addNode(config.workerId(), router);
       workers.add(worker);
+      routers.add(router);
     }
   }
 
@@ -113,30 +116,39 @@ public final class LocalEngine implements AutoCloseable {
   /** The same, with the schema that {@code projection} returns for that of the files. */
   public Snapshot createSnapshot(
       SnapshotDefinition definition, UnaryOperator<TableSchema> projection) {
-    InputOptions options = definition.inputOptions();
+
     List<String> workerIds = new ArrayList<>();
     for (WorkerEngine worker : workers) {
       workerIds.add(worker.getCapacity().workerId());
     }
-    SharedTable table = SharedTable.findTable(transport, workerIds, definition);
-    if (table != null) {
-      return table.createSnapshot(createTag(), projection);
+    if (definition.namesDatabase() && databases.isEmpty()) {
+      startDatabaseOperators();
     }
-    if (workerIds.size() > 1) {
-      List<SnapshotDefinition.ManifestShard> shards = new ArrayList<>();
-      for (String path :
-          transport
-              .call(
-                  workerIds.getFirst(), new ListFiles(definition.patterns(), options.table(), null))
-              .paths()) {
-        shards.add(
-            new SnapshotDefinition.ManifestShard(
-                path,
-                List.of(new ShardLocation(workerIds.get(shards.size() % workerIds.size()), path))));
-      }
-      definition = SnapshotDefinition.ofManifest(definition.name(), shards, options);
+    return Connector.openOnMachine(transport, workerIds, definition)
+        .createSnapshot(createTag(), projection);
+  }
+
+  /** Only for a database table, so that a profile of files loads none of these classes. */
+  private void startDatabaseOperators() {
+    for (int i = 0; i < workers.size(); i++) {
+      EngineConfig config = workers.get(i).getContext().config();
+      DatabaseOperators operators =
+          new DatabaseOperators(
+              DatabaseAccess.ofLocalCommand(System.getenv()),
+              (spoolId, writer) -> {
+                Path file =
+                    Files.createDirectories(
+                            config.cacheDirectory().toAbsolutePath().resolve("spools"))
+                        .resolve(spoolId);
+                try (OutputStream output = Files.newOutputStream(file)) {
+                  writer.accept(output);
+                }
+                return file.toString();
+              },
+              config.threadCount());
+      operators.registerHandlers(routers.get(i));
+      databases.add(operators);
     }
-    return SnapshotBuilder.build(transport, workerIds, createTag(), definition, projection);
   }
 
   public JobOutcome runJob(Snapshot snapshot, JobOptions options, Consumer<JobProgress> progress) {
@@ -213,6 +225,9 @@ public final class LocalEngine implements AutoCloseable {
 
   @Override
   public void close() {
+    for (DatabaseOperators operators : databases) {
+      operators.close();
+    }
     for (WorkerEngine worker : workers) {
       worker.close();
     }

@@ -4,6 +4,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.s3.S3Path;
 import dev.keymine.storage.spi.CatalogTable;
+import dev.keymine.storage.spi.DatabaseUrl;
 import dev.keymine.storage.spi.FileReference;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -12,7 +13,8 @@ import java.util.List;
 /**
  * The files that a user who is not an admin may read.
  *
- * @param grants directories and files relative to the data root, and S3 and catalog prefixes
+ * @param grants directories and files relative to the data root, and S3 and catalog prefixes, and
+ *     database URLs
  */
 public record ReadScope(String userName, List<String> grants) {
   /** Throws {@code PERMISSION_DENIED} if {@code path} is outside the grants. Accesses no file. */
@@ -26,6 +28,11 @@ public record ReadScope(String userName, List<String> grants) {
   }
 
   private static boolean coversPath(String grant, String path) {
+    if (DatabaseUrl.isDatabaseUrl(grant) || DatabaseUrl.isDatabaseUrl(path)) {
+      return DatabaseUrl.isDatabaseUrl(grant)
+          && DatabaseUrl.isDatabaseUrl(path)
+          && DatabaseUrl.parse(grant).coversShard(DatabaseUrl.parse(path));
+    }
     if (FileReference.isS3Path(grant) || FileReference.isS3Path(path)) {
       return FileReference.isS3Path(grant)
           && FileReference.isS3Path(path)

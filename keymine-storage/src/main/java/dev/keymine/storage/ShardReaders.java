@@ -19,6 +19,7 @@ import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.storage.spool.SpoolReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -49,6 +50,9 @@ public final class ShardReaders {
               memory::shrinkTo));
     }
     DataFile file = storage.openFile(shard);
+    if (schema.format() == TableSchema.Format.SPOOL) {
+      return new SpoolReader(file, schema.columns());
+    }
     if (schema.format() != TableSchema.Format.CSV) {
       return openFile(file, shard, schema, sizing);
     }

@@ -26,16 +26,19 @@ import org.jspecify.annotations.Nullable;
  * version, the {@link Header}, and the rows by group. Integers are big-endian. A value is its
  * length in bytes, or -1 for NULL, and then its {@link RawValues raw form}. Version 1 has only
  * text, and its header only the first three counts and the column names. Version 2 lacks the
- * traits' {@code storedForms}, the {@code selectedRowCount} and the {@code structFields}.
+ * traits' {@code storedForms}, the {@code selectedRowCount} and the {@code structFields}. A listing
+ * with a {@link RemovalTarget} has version 4, in which that follows the header.
  */
 public final class ViolationFile {
   private static final int VERSION_1_MAGIC = 0x4b4d5631;
   private static final int VERSION_2_MAGIC = 0x4b4d5632;
   private static final int MAGIC = 0x4b4d5633;
+  private static final int REMOVAL_MAGIC = 0x4b4d5634;
 
   private final DataInputStream input;
   private final Header header;
   private final List<DataType> types;
+  private final @Nullable RemovalTarget removalTarget;
 
   /**
    * The counts and the columns.
@@ -101,9 +104,10 @@ public final class ViolationFile {
                 .setInputStream(source)
                 .setBufferSize(1 << 16)
                 .get());
-    int magic = input.readInt();
+    int storedMagic = input.readInt();
+    int magic = storedMagic == REMOVAL_MAGIC ? MAGIC : storedMagic;
     if (magic != MAGIC && magic != VERSION_2_MAGIC && magic != VERSION_1_MAGIC) {
-      throw new IOException("The content is not a file of violations in format version 1, 2 or 3");
+      throw new IOException("The content is not a file of violations in format version 1 to 4");
     }
     long groupCount = input.readLong();
     long removalRowCount = input.readLong();
@@ -136,6 +140,11 @@ public final class ViolationFile {
                 readStrings(),
                 magic == MAGIC ? readStructFields() : Map.of());
     types = header.types.stream().map(DataType::parseName).toList();
+    removalTarget = storedMagic == REMOVAL_MAGIC ? readRemovalTarget() : null;
+  }
+
+  public @Nullable RemovalTarget findRemovalTarget() {
+    return removalTarget;
   }
 
   public Header getHeader() {
@@ -167,7 +176,12 @@ public final class ViolationFile {
   }
 
   public static void writeHeader(Header header, DataOutputStream output) throws IOException {
-    output.writeInt(MAGIC);
+    writeHeader(header, null, output);
+  }
+
+  public static void writeHeader(
+      Header header, @Nullable RemovalTarget target, DataOutputStream output) throws IOException {
+    output.writeInt(target == null ? MAGIC : REMOVAL_MAGIC);
     output.writeLong(header.violatingGroupCount);
     output.writeLong(header.removalRowCount);
     output.writeLong(header.rowCount);
@@ -185,6 +199,13 @@ public final class ViolationFile {
     for (Map.Entry<String, List<String>> struct : header.structFields.entrySet()) {
       writeString(struct.getKey(), output);
       writeStrings(struct.getValue(), output);
+    }
+    if (target != null) {
+      List<List<String>> lists = target.encodeLists();
+      output.writeInt(lists.size());
+      for (List<String> list : lists) {
+        writeStrings(list, output);
+      }
     }
   }
 
@@ -244,6 +265,14 @@ public final class ViolationFile {
           new Traits(input.readByte(), input.readBoolean(), hasStoredForms ? input.readInt() : 0));
     }
     return traits;
+  }
+
+  private RemovalTarget readRemovalTarget() throws IOException {
+    List<List<String>> lists = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      lists.add(readStrings());
+    }
+    return RemovalTarget.decodeLists(lists);
   }
 
   private Map<String, List<String>> readStructFields() throws IOException {

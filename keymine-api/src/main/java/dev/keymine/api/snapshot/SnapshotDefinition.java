@@ -4,6 +4,8 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.s3.S3Path;
 import dev.keymine.storage.spi.CatalogTable;
+import dev.keymine.storage.spi.DatabaseSource;
+import dev.keymine.storage.spi.DatabaseUrl;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.FileSelection;
 import dev.keymine.storage.spi.InputOptions;
@@ -12,15 +14,20 @@ import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSource;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a user asks a snapshot to contain: either {@code patterns} or {@code shards}.
  *
- * @param patterns globs, files or directories that every worker lists under its data root
+ * @param patterns globs, files or directories that every worker lists under its data root, or the
+ *     {@link DatabaseUrl} of each shard
  * @param shards the entries of a manifest
  * @param expectedShardCount the number of shards after replicas are merged, {@link #NO_SHARD_COUNT}
  *     or {@link #ANY_SHARD_COUNT}
+ * @param database null unless a database option is given
  */
 public record SnapshotDefinition(
     String name,
@@ -28,7 +35,8 @@ public record SnapshotDefinition(
     List<ManifestShard> shards,
     int expectedShardCount,
     EqualFiles equalFiles,
-    InputOptions inputOptions) {
+    InputOptions inputOptions,
+    @Nullable DatabaseOptions database) {
   /** The limit on the files of a snapshot, replicas included. */
   public static final int MAX_FILE_COUNT = TableSource.MAX_FILE_COUNT;
 
@@ -37,6 +45,8 @@ public record SnapshotDefinition(
 
   /** The table is whatever files the patterns match. */
   public static final int ANY_SHARD_COUNT = -2;
+
+  private static final int MAX_DATABASE_SHARD_COUNT = 4_096;
 
   /** The meaning of files that have rows and equal content. */
   public enum EqualFiles {
@@ -61,6 +71,7 @@ public record SnapshotDefinition(
           ErrorCode.INVALID_ARGUMENT, "--expect-shards must be positive: " + expectedShardCount);
     }
     checkPaths(patterns, shards, inputOptions.table());
+    checkDatabase(patterns, equalFiles, inputOptions, database);
     Set<String> shardIds = new HashSet<>();
     for (ManifestShard shard : shards) {
       if (shard.id().isEmpty() || !shardIds.add(shard.id()) || shard.locations().isEmpty()) {
@@ -70,6 +81,77 @@ public record SnapshotDefinition(
                 + shard.id()
                 + "' needs a unique, non-empty id and at least one location");
       }
+    }
+  }
+
+  /** Creates a definition without database options. */
+  public SnapshotDefinition(
+      String name,
+      List<String> patterns,
+      List<ManifestShard> shards,
+      int expectedShardCount,
+      EqualFiles equalFiles,
+      InputOptions inputOptions) {
+    this(name, patterns, shards, expectedShardCount, equalFiles, inputOptions, null);
+  }
+
+  public boolean namesDatabase() {
+    return !patterns.isEmpty() && DatabaseUrl.isDatabaseUrl(patterns.getFirst());
+  }
+
+  /** Returns the shards, each with its table, of a definition that {@link #namesDatabase}. */
+  public List<DatabaseUrl> listDatabaseUrls() {
+    return parseUrls(patterns, database);
+  }
+
+  public DatabaseSource.Consistency getConsistency() {
+    return Objects.requireNonNullElse(
+        database == null ? null : database.consistency(), DatabaseSource.Consistency.GLOBAL);
+  }
+
+  private static List<DatabaseUrl> parseUrls(
+      List<String> patterns, @Nullable DatabaseOptions database) {
+    return patterns.stream()
+        .map(text ->
+            DatabaseUrl.parse(text)
+                .withDefaults(database == null ? null : database.sourceTable(), null))
+        .toList();
+  }
+
+  private static void checkDatabase(
+      List<String> patterns,
+      EqualFiles equalFiles,
+      InputOptions options,
+      @Nullable DatabaseOptions database) {
+    int urlCount = 0;
+    for (String pattern : patterns) {
+      urlCount += DatabaseUrl.isDatabaseUrl(pattern) ? 1 : 0;
+    }
+    if (urlCount == 0) {
+      checkArgument(
+          database == null, "--source-table and --consistency apply only to database URLs");
+      return;
+    }
+    checkArgument(
+        urlCount == patterns.size(), "A table's paths must be all database URLs or all files");
+    checkArgument(
+        urlCount <= MAX_DATABASE_SHARD_COUNT,
+        "A table has at most " + MAX_DATABASE_SHARD_COUNT + " database shards, not " + urlCount);
+    checkArgument(
+        equalFiles != EqualFiles.REPLICAS
+            && options
+                .withTable(options.table().withColumnTypes(Map.of()))
+                .equals(InputOptions.DEFAULT),
+        "A database table takes no option for files, such as --delimiter, --where or --equal-files replicas");
+    List<DatabaseUrl> urls = parseUrls(patterns, database);
+    Set<String> names = new HashSet<>();
+    for (DatabaseUrl url : urls) {
+      var _ = url.parseTableName();
+      checkArgument(!url.host().startsWith("*"), url + " has a wildcard; list each shard");
+      checkArgument(
+          url.dialect() == urls.getFirst().dialect(),
+          "A table's shards must be all PostgreSQL or all MySQL");
+      checkArgument(names.add(url.toString()), url + " is listed twice");
     }
   }
 

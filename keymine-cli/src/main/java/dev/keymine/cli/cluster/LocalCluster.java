@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class LocalCluster {
   private final Map<String, NodeProcess> nodes = new LinkedHashMap<>();
   private final List<String> extraArguments = new ArrayList<>();
   private final List<String> workerArguments = new ArrayList<>();
+  private final Map<String, String> workerVariables = new HashMap<>();
 
   /** One row of {@code cluster status}. {@code pid} is null for a node that is down. */
   public record Node(
@@ -128,6 +130,11 @@ public final class LocalCluster {
   public void bindToCurrentProcess() {
     extraArguments.addAll(
         List.of("--exit-with-process", Long.toString(ProcessHandle.current().pid())));
+  }
+
+  /** Sets an environment variable of the workers that this object starts. */
+  public void setWorkerVariable(String name, String value) {
+    workerVariables.put(name, value);
   }
 
   /** Adds options to the command line of the workers that this object starts. */
@@ -248,6 +255,7 @@ public final class LocalCluster {
       ProcessHandle process =
           node.launchProcess(
               arguments,
+              isWorker ? workerVariables : Map.of(),
               isWorker ? NodeJavaOptions.forWorker(settings) : NodeJavaOptions.forCoordinator(),
               isWorker && settings.countWorkersPerCore() > 1);
       long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();

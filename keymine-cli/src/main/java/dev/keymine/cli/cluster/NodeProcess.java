@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -56,7 +57,11 @@ record NodeProcess(Path clusterDirectory, String role, String id) {
   }
 
   /** Starts the process so that it survives the terminal. */
-  ProcessHandle launchProcess(List<String> arguments, List<String> javaOptions, boolean lowPriority)
+  ProcessHandle launchProcess(
+      List<String> arguments,
+      Map<String, String> variables,
+      List<String> javaOptions,
+      boolean lowPriority)
       throws IOException {
     String launcher =
         Objects.requireNonNull(
@@ -77,6 +82,7 @@ record NodeProcess(Path clusterDirectory, String role, String id) {
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+    builder.environment().putAll(variables);
     // The sizes come last, so that a -Xmx meant for the launching command does not size every node.
     builder
         .environment()

@@ -1,5 +1,7 @@
 package dev.keymine.cli.cluster;
 
+import dev.keymine.storage.database.DatabaseAccess;
+import dev.keymine.storage.spi.DatabaseUrl;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -7,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +26,10 @@ public final class TemporaryCluster implements AutoCloseable {
 
   /**
    * Starts workers that all read {@code dataRoot}, and returns when they are ready. With a {@code
-   * workerHeapBytes} of 0 they share the machine.
+   * workerHeapBytes} of 0 they share the machine. They may connect to {@code databases}.
    */
-  public static TemporaryCluster start(int workerCount, long workerHeapBytes, Path dataRoot)
+  public static TemporaryCluster start(
+      int workerCount, long workerHeapBytes, Path dataRoot, List<DatabaseUrl> databases)
       throws IOException {
     ClusterSettings settings =
         new ClusterSettings(workerCount, 1, dataRoot, true, workerHeapBytes, 0, 0, false);
@@ -33,7 +37,7 @@ public final class TemporaryCluster implements AutoCloseable {
         new TemporaryCluster(Files.createTempDirectory("keymine-cluster-"));
     Runtime.getRuntime().addShutdownHook(new Thread(temporary::abortCluster));
     try {
-      temporary.startCluster(settings);
+      temporary.startCluster(settings, databases);
       return temporary;
     } catch (IOException | RuntimeException e) {
       temporary.close();
@@ -63,11 +67,15 @@ public final class TemporaryCluster implements AutoCloseable {
   }
 
   /** Holds the lock, so that no file or process is created after {@link #close} has run. */
-  private synchronized void startCluster(ClusterSettings settings) throws IOException {
+  private synchronized void startCluster(ClusterSettings settings, List<DatabaseUrl> databases)
+      throws IOException {
     try {
       LocalCluster created = LocalCluster.create(directory, settings);
       cluster = created;
       created.bindToCurrentProcess();
+      created.setWorkerVariable(
+          DatabaseAccess.HOSTS_VARIABLE,
+          databases.stream().map(DatabaseUrl::getAddress).collect(Collectors.joining(",")));
       created.startNodes();
     } finally {
       starting = false;

@@ -11,6 +11,7 @@ import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.CatalogTable;
+import dev.keymine.storage.spi.DatabaseUrl;
 import dev.keymine.storage.spi.FileListing;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.InputOptions;
@@ -31,14 +32,19 @@ final class InputFiles {
 
   private InputFiles() {}
 
-  /** Returns whether {@code patterns} name a Delta, Iceberg or S3 table, which workers list. */
+  /**
+   * Returns whether {@code patterns} name a Delta, Iceberg, S3 or database table, which workers
+   * list.
+   */
   static boolean namesSharedTable(List<String> patterns) {
     return patterns.stream().anyMatch(InputFiles::isUrl)
         || TableDirectories.isLocalTable(DirectoryDataRoot.createUnconfined(), patterns);
   }
 
   private static boolean isUrl(String pattern) {
-    return FileReference.isS3Path(pattern) || CatalogTable.isCatalogPath(pattern);
+    return FileReference.isS3Path(pattern)
+        || CatalogTable.isCatalogPath(pattern)
+        || DatabaseUrl.isDatabaseUrl(pattern);
   }
 
   /** Returns the definition for workers whose data root is {@link #FILE_SYSTEM_ROOT}. */
@@ -73,7 +79,8 @@ final class InputFiles {
         shards,
         localTable.expectedShardCount(),
         localTable.equalFiles(),
-        options);
+        options,
+        localTable.database());
   }
 
   /** Returns each matching file once, and refuses a pattern that matches nothing. */

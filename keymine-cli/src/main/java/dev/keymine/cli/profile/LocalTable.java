@@ -13,6 +13,7 @@ import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.RuleOutcome;
+import dev.keymine.storage.spi.DatabaseSource;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
@@ -103,6 +104,10 @@ final class LocalTable implements AutoCloseable {
   RuleOutcome runRuleJob(JobOptions options, OutputStream rowOutput) {
     return engine.runRuleJob(
         snapshot, options, reporter::showProgress, SearchConfig.DEFAULT, rowOutput);
+  }
+
+  @Nullable DatabaseSource findDatabaseSource() {
+    return snapshot.source().database();
   }
 
   List<String> getColumnNames() {

@@ -9,6 +9,7 @@ import dev.keymine.api.result.RuleReport;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.cli.option.FileSetOptions;
 import dev.keymine.cli.terminal.JobReporter;
+import dev.keymine.client.json.DatabaseJson;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.report.model.ResultReader;
@@ -18,6 +19,7 @@ import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.file.LocalFile;
 import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.DatabaseUrl;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableColumn;
@@ -50,6 +52,9 @@ record LocalTables(LocalEngine engine, FileSetOptions inputOptions, JobReporter 
   Snapshot scanFiles(SnapshotDefinition definition, UnaryOperator<TableSchema> projection) {
     reporter.showActivity("scan");
     Snapshot snapshot = engine.createSnapshot(definition, projection);
+    if (snapshot.source().database() != null) {
+      reporter.reportDatabase(DatabaseJson.encodeSource(snapshot.source().database()));
+    }
     CsvDialect dialect = snapshot.schema().csvDialect();
     inputOptions.reportSkippedLines(dialect == null ? 0 : dialect.skipLineCount(), reporter);
     return snapshot;
@@ -163,8 +168,10 @@ record LocalTables(LocalEngine engine, FileSetOptions inputOptions, JobReporter 
         : options;
   }
 
+  /** Also true for a database table, which has its own schema too. */
   static boolean isParquet(List<String> patterns) {
-    return TableDirectories.isLocalTable(DirectoryDataRoot.createUnconfined(), patterns)
+    return DatabaseUrl.isDatabaseUrl(patterns.getFirst())
+        || TableDirectories.isLocalTable(DirectoryDataRoot.createUnconfined(), patterns)
         || (!InputFiles.namesSharedTable(patterns)
             && ShardReaders.isParquet(
                 new LocalFile(Path.of(InputFiles.listFiles(patterns).getFirst()))));

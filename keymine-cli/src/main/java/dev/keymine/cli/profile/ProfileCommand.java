@@ -37,12 +37,14 @@ import dev.keymine.lattice.ItemCounts;
 import dev.keymine.report.file.ResultFile;
 import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ResultReader;
+import dev.keymine.storage.spi.DatabaseSource;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 
 /** {@code keymine profile}. {@link OptionGroup} says why it has no annotations. */
@@ -143,21 +145,28 @@ public final class ProfileCommand extends BaseCommand {
   private int profileInProcess(JobOptions options, JobReporter reporter) throws IOException {
     long startMillis = System.currentTimeMillis();
     JobOutcome outcome;
+    DatabaseSource database;
     try (LocalTable table = LocalTable.open(arguments.getPatterns(), inputOptions, reporter);
         InterruptHandler handler =
-            InterruptHandler.install(
-                interim -> reportOutcome(interim, options, startMillis, reporter))) {
+            InterruptHandler.install(interim ->
+                reportOutcome(
+                    interim, table.findDatabaseSource(), options, startMillis, reporter))) {
+      database = table.findDatabaseSource();
       outcome =
           table.runJob(
               options.reduceTimeout(System.currentTimeMillis() - startMillis),
               output.needsRanking(),
               handler::setInterimOutcome);
     }
-    return reportOutcome(outcome, options, startMillis, reporter);
+    return reportOutcome(outcome, database, options, startMillis, reporter);
   }
 
   private int reportOutcome(
-      JobOutcome outcome, JobOptions options, long startMillis, JobReporter reporter)
+      JobOutcome outcome,
+      @Nullable DatabaseSource database,
+      JobOptions options,
+      long startMillis,
+      JobReporter reporter)
       throws IOException {
     long finishMillis = System.currentTimeMillis();
     reporter.eraseLine();
@@ -176,6 +185,7 @@ public final class ProfileCommand extends BaseCommand {
               .setId("local")
               .setSnapshot(getTableName())
               .setSnapshotId("local")
+              .setDatabase(database)
               .setOwner(System.getProperty("user.name"))
               .setOptions(options)
               .setState(outcome.partialReason() == null ? JobState.COMPLETE : JobState.PARTIAL)
@@ -202,7 +212,10 @@ public final class ProfileCommand extends BaseCommand {
     reporter.showActivity("start " + processCount + " workers");
     try (TemporaryCluster cluster =
         TemporaryCluster.start(
-            processCount, arguments.getWorkerHeapBytes(), InputFiles.FILE_SYSTEM_ROOT)) {
+            processCount,
+            arguments.getWorkerHeapBytes(),
+            InputFiles.FILE_SYSTEM_ROOT,
+            localTable.namesDatabase() ? localTable.listDatabaseUrls() : List.of())) {
       ApiClient client =
           new ApiClient(
               ClientConfig.load(cluster.getClientConfigFile(), null),
@@ -249,6 +262,7 @@ public final class ProfileCommand extends BaseCommand {
   }
 
   private String getTableName() {
-    return output.deriveTableName(arguments.getPatterns().getFirst());
+    return output.deriveTableName(
+        inputOptions.resolveTablePath(arguments.getPatterns().getFirst()));
   }
 }

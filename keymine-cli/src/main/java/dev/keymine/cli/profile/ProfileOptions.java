@@ -13,7 +13,7 @@ final class ProfileOptions extends OptionGroup {
   private final OptionValue<List<String>> patterns =
       declareParameters(
           "PATH",
-          "CSV, gzip CSV or Parquet files, directories or globs. Each file is one shard of the table.");
+          "CSV, gzip CSV or Parquet files, directories or globs, or database URLs. Each file or URL is one shard of the table.");
   private final OptionValue<Path> statisticsFile =
       declareOption(
           "--stats", "FILE", Path.class, "Write the job's status and statistics as JSON.");

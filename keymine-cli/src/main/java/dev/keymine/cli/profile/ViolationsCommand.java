@@ -93,7 +93,8 @@ public final class ViolationsCommand extends BaseCommand {
   @Option(
       names = "--output",
       paramLabel = "FILE",
-      description = "A .csv or .parquet file. Default: CSV on standard output.")
+      description =
+          "A .csv or .parquet file, or .sql for DELETE statements on a database. Default: CSV on standard output.")
   private @Nullable Path outputFile;
 
   @Mixin private final RuleJobOptions job = new RuleJobOptions();

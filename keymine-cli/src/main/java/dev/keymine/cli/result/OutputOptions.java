@@ -109,7 +109,9 @@ public final class OutputOptions extends OptionGroup {
   /** Returns whether the only options are {@code --output}, or {@code --format csv} for CSV. */
   boolean appliesToListing() {
     Path outputFile = getOutputFile();
-    boolean writesCsv = outputFile == null || !ViolationOutput.isParquet(outputFile);
+    boolean writesCsv =
+        outputFile == null
+            || !(ViolationOutput.isParquet(outputFile) || ViolationOutput.isSql(outputFile));
     return (!hasFormat() || (writesCsv && getFormatName().equals("csv")))
         && Stream.of(top, extractedKeys, keptColumns, tableName)
             .allMatch(option -> option.find() == null);

@@ -2,6 +2,7 @@ package dev.keymine.cli.result;
 
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.report.format.FormatOptions;
+import dev.keymine.storage.spi.DatabaseUrl;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -25,8 +26,14 @@ public record TableFileName(String path, List<String> candidates) {
   /** A dot and a word that is empty, a number, a date or a time. */
   private static final Pattern VERSION = Pattern.compile("\\.(?:\\d[\\dTZ:+_ -]*+)?(?=\\.|\\z)");
 
-  /** Uses the last segment of {@code path} that has text before its first dot or wildcard. */
+  /**
+   * Uses the last segment of {@code path} that has text before its first dot or wildcard, or the
+   * table of a database URL.
+   */
   public static TableFileName parse(String path) {
+    if (DatabaseUrl.isDatabaseUrl(path)) {
+      return new TableFileName(path, List.of(DatabaseUrl.parse(path).parseTableName().getLast()));
+    }
     for (Path segment = Path.of(path); segment != null; segment = segment.getParent()) {
       String name = Objects.toString(segment.getFileName(), "").split("[*?\\[{]", 2)[0];
       if (!name.isEmpty() && !name.startsWith(".")) {

@@ -8,15 +8,19 @@ import dev.keymine.client.format.ParquetRows;
 import dev.keymine.client.format.RowSubset;
 import dev.keymine.client.format.ViolationCsv;
 import dev.keymine.client.format.ViolationParquet;
+import dev.keymine.client.format.ViolationSql;
 import dev.keymine.report.format.Phrases;
 import dev.keymine.report.model.Names;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a {@link ViolationFile} to the format that the name of the output file selects. */
@@ -27,8 +31,8 @@ public final class ViolationOutput {
   /** Refuses a file that cannot be written, or whose name selects no format. */
   public static void checkFile(Path file) {
     OptionChecks.require(
-        file.toString().endsWith(".csv") || isParquet(file),
-        "--output must end in .csv or .parquet: " + file);
+        file.toString().endsWith(".csv") || isParquet(file) || isSql(file),
+        "--output must end in .csv or .parquet, or in .sql for a database: " + file);
     OutputFile.checkWritable("--output", file);
   }
 
@@ -59,6 +63,8 @@ public final class ViolationOutput {
       ViolationFile rows = new ViolationFile(Channels.newInputStream(listing.position(0)));
       if (file == null) {
         ViolationCsv.writeRows(rows, RowSubset.ALL, environment.standardOutput());
+      } else if (isSql(file)) {
+        writeStatements(rows, listing, file, environment);
       } else if (isParquet(file)) {
         OutputFile.writeFile(
             file,
@@ -94,6 +100,48 @@ public final class ViolationOutput {
                       header.violatingGroupCount(), "violating group", "violating groups"),
                   Phrases.formatCount(header.removalRowCount())));
     }
+  }
+
+  private static void writeStatements(
+      ViolationFile rows, FileChannel listing, Path file, ProcessEnvironment environment)
+      throws IOException {
+    ViolationSql statements = new ViolationSql(rows);
+    ViolationFile copy = new ViolationFile(new PositionedStream(listing));
+    AtomicReference<ViolationSql.Counts> counts = new AtomicReference<>();
+    OutputFile.writeFile(file, output -> counts.set(statements.writeStatements(copy, output)));
+    ViolationSql.Counts written = Objects.requireNonNull(counts.get());
+    environment.printMessage(
+        "DELETE statements: %s; duplicates that are only listed, because their kept twin is on another shard or beyond the limit: %s"
+            .formatted(
+                Phrases.formatCount(written.statementCount()),
+                Phrases.formatCount(written.commentCount())));
+  }
+
+  /** Reads a channel from its start, and leaves its position to another reader. */
+  private static final class PositionedStream extends InputStream {
+    private final FileChannel channel;
+    private long position;
+
+    PositionedStream(FileChannel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public int read() throws IOException {
+      byte[] buffer = new byte[1];
+      return read(buffer, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(buffer[0]);
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      int count = channel.read(ByteBuffer.wrap(buffer, offset, length), position);
+      position += Math.max(0, count);
+      return count;
+    }
+  }
+
+  static boolean isSql(Path file) {
+    return file.toString().endsWith(".sql");
   }
 
   static boolean isParquet(Path file) {

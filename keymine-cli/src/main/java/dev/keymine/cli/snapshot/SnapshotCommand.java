@@ -5,11 +5,13 @@ import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.cli.client.ClientCommand;
 import dev.keymine.cli.client.ListCommand;
 import dev.keymine.cli.option.FileSetOptions;
+import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.cli.terminal.TextTable;
 import dev.keymine.client.ApiClient;
 import dev.keymine.client.RemoteSnapshots;
+import dev.keymine.client.json.DatabaseJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.SnapshotJson;
 import dev.keymine.common.KeymineException;
@@ -53,6 +55,7 @@ public final class SnapshotCommand {
       footerHeading = "%nExamples:%n",
       footer = {
         "  keymine snapshot create shipments --path 'shipments/*.csv' --expect-shards 200",
+        "  keymine snapshot create freight --database-shards shards.yml --source-table shipments",
         "  keymine snapshot create orders --manifest orders.json --readers '*'",
         "",
         "A manifest lists each shard with the locations of its replicas:",
@@ -65,11 +68,18 @@ public final class SnapshotCommand {
         names = "--path",
         paramLabel = "GLOB",
         description =
-            "What every worker lists under its data root, a Delta or Iceberg table, or s3://BUCKET/KEY. Repeatable.")
+            "What every worker lists under its data root, a Delta or Iceberg table, s3://BUCKET/KEY, or the URL of a database shard. Repeatable.")
     List<String> patterns = new ArrayList<>();
 
     @Option(names = "--manifest", paramLabel = "FILE", description = "Explicit shards, as JSON.")
     @Nullable Path manifestFile;
+
+    @Option(
+        names = "--database-shards",
+        paramLabel = "FILE",
+        description =
+            "The url of each database shard, and optionally its table and worker, as YAML.")
+    @Nullable Path databaseShardsFile;
 
     @Mixin final FileSetOptions inputOptions = new FileSetOptions();
 
@@ -91,6 +101,9 @@ public final class SnapshotCommand {
 
     @Override
     protected int execute(ApiClient client) throws IOException {
+      if (databaseShardsFile != null) {
+        patterns.addAll(readDatabaseShards(databaseShardsFile));
+      }
       SnapshotDefinition definition =
           inputOptions.defineSnapshot(
               name, patterns, manifestFile == null ? List.of() : readManifest(manifestFile));
@@ -99,6 +112,8 @@ public final class SnapshotCommand {
         reporter.showActivity("scan");
         snapshot = new RemoteSnapshots(client).createSnapshot(definition, readers, requestId);
         inputOptions.reportSkippedLines(snapshot, reporter);
+        reporter.reportDatabase(
+            snapshot.hasValue("database") ? snapshot.getObject("database") : null);
       }
       if (json) {
         getEnvironment().printLine(snapshot.format());
@@ -114,6 +129,17 @@ public final class SnapshotCommand {
                         snapshot.getString("id")));
       }
       return ExitStatus.SUCCESS;
+    }
+
+    private static List<String> readDatabaseShards(Path file) throws IOException {
+      try {
+        List<String> urls = DatabaseJson.parseShards(Files.readString(file));
+        OptionChecks.require(!urls.isEmpty(), "it lists no shard");
+        return urls;
+      } catch (KeymineException failure) {
+        throw new KeymineException(
+            failure.getCode(), "--database-shards " + file + ": " + failure.getMessage(), failure);
+      }
     }
 
     private static List<ManifestShard> readManifest(Path file) throws IOException {
@@ -183,6 +209,19 @@ public final class SnapshotCommand {
           });
       if (snapshot.hasValue("upload")) {
         fields.add(List.of("expires_at", snapshot.getObject("upload").getString("expires_at")));
+      }
+      if (snapshot.hasValue("database")) {
+        JsonObject database = snapshot.getObject("database");
+        fields.add(List.of("consistency", database.getString("consistency")));
+        fields.add(List.of("primary_key", TextTable.formatValue(database.get("primary_key"))));
+        for (JsonObject shard : database.getObjects("shards")) {
+          fields.add(
+              List.of(
+                  "log_position",
+                  shard.getString("shard")
+                      + " "
+                      + TextTable.formatValue(shard.get("log_position"))));
+        }
       }
       if (snapshot.hasValue("csv_dialect")) {
         fields.add(List.of("csv_dialect", snapshot.getObject("csv_dialect").format()));

@@ -5,6 +5,7 @@ import dev.keymine.api.JobProgress;
 import dev.keymine.api.PartialReason;
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.process.ProcessEnvironment;
+import dev.keymine.client.json.DatabaseJson;
 import dev.keymine.client.json.JobJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
@@ -22,7 +23,13 @@ public final class JobReporter implements AutoCloseable {
   private static final String ERASE_LINE = "\r\033[K";
   private static final int MAX_LINE_LENGTH = 79;
 
+  private static final int MAX_PRINTED_POSITION_COUNT = 4;
+
   private final ProcessEnvironment environment;
+
+  @GuardedBy("this")
+  private @Nullable JsonObject reportedDatabase;
+
   private final boolean progressEnabled;
 
   @GuardedBy("this")
@@ -88,6 +95,7 @@ public final class JobReporter implements AutoCloseable {
       environment.printMessage(subject + ": " + job.getString("message"));
     }
     reportResultWarning(job);
+    reportDatabase(job.hasValue("database") ? job.getObject("database") : null);
     return switch (job.getString("state")) {
       case "complete" -> ExitStatus.SUCCESS;
       case "partial" -> {
@@ -193,6 +201,14 @@ public final class JobReporter implements AutoCloseable {
       lineVisible = false;
       environment.standardError().print(ERASE_LINE);
       environment.standardError().flush();
+    }
+  }
+
+  /** Prints how a table was read from a database, unless it was just printed. */
+  public synchronized void reportDatabase(@Nullable JsonObject source) {
+    if (source != null && !source.equals(reportedDatabase)) {
+      reportedDatabase = source;
+      printMessage(DatabaseJson.describeSource(source, MAX_PRINTED_POSITION_COUNT));
     }
   }
 }

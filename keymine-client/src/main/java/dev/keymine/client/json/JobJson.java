@@ -25,6 +25,7 @@ public final class JobJson {
         .set("kind", job.options().getType())
         .set("snapshot", job.snapshot())
         .set("snapshot_id", job.snapshotId())
+        .set("database", DatabaseJson.encodeSource(job.database()))
         .set(
             "referenced_snapshots",
             job.referencedSnapshots().stream().map(ReportJson::encodeRecord).toList())
@@ -59,6 +60,9 @@ public final class JobJson {
     JsonObject encoded = encodeJob(job);
     encoded.getObject("stats").set("received_bytes_by_worker", Map.of());
     encoded.getObject("options").remove("contract");
+    if (encoded.hasValue("database")) {
+      encoded.getObject("database").set("shards", List.of());
+    }
     return encoded;
   }
 

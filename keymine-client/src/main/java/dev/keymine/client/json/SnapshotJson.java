@@ -1,5 +1,6 @@
 package dev.keymine.client.json;
 
+import dev.keymine.api.snapshot.DatabaseOptions;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
 import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
@@ -12,6 +13,7 @@ import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.CsvDialect.Escape;
 import dev.keymine.storage.spi.CsvDialect.LayoutRows;
 import dev.keymine.storage.spi.CsvDialect.Quote;
+import dev.keymine.storage.spi.DatabaseSource;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
@@ -59,6 +61,7 @@ public final class SnapshotJson {
                 .map(column -> encodeColumn(column, snapshot.schema()))
                 .toList())
         .set("source", encodeSource(snapshot))
+        .set("database", DatabaseJson.encodeSource(snapshot.source().database()))
         .set("csv_dialect", dialect == null ? null : encodeDialect(dialect));
   }
 
@@ -72,7 +75,13 @@ public final class SnapshotJson {
                 .map(shard -> encodeLocations(shard.id(), shard.locations()))
                 .toList())
         .set("expect_shards", encodeShardCount(definition))
-        .set("equal_files", definition.equalFiles());
+        .set("equal_files", definition.equalFiles())
+        .set(
+            "source_table",
+            definition.database() == null ? null : definition.database().sourceTable())
+        .set(
+            "consistency",
+            definition.database() == null ? null : definition.database().consistency());
   }
 
   private static @Nullable Object encodeShardCount(SnapshotDefinition definition) {
@@ -113,6 +122,8 @@ public final class SnapshotJson {
             "shards",
             "expect_shards",
             "equal_files",
+            "source_table",
+            "consistency",
             "readers",
             "request_id");
     List<ManifestShard> shards = decodeManifest(request);
@@ -126,7 +137,12 @@ public final class SnapshotJson {
             ? SnapshotDefinition.ANY_SHARD_COUNT
             : request.getInt("expect_shards", 1, SnapshotDefinition.NO_SHARD_COUNT),
         request.getEnum("equal_files", shards.isEmpty() ? EqualFiles.REFUSE : EqualFiles.DISTINCT),
-        inputOptions);
+        inputOptions,
+        DatabaseOptions.of(
+            request.findString("source_table"),
+            request.hasValue("consistency")
+                ? request.getEnum("consistency", DatabaseSource.Consistency.GLOBAL)
+                : null));
   }
 
   /** Refuses a field that is neither an input option nor one of {@code otherFields}. */

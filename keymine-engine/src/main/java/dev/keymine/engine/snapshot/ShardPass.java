@@ -160,8 +160,8 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
                 "Parquet split " + split.getIndex() + " has two batches");
           }
           long batchRowIndex = rowIndex.getAndAdd(batch.getRowCount());
-          // A Parquet split is one batch, whose columns are not decoded yet.
-          if (schema.format() == TableSchema.Format.PARQUET) {
+          // A split of Parquet or a spool is one batch, whose columns are not decoded yet.
+          if (schema.format() != TableSchema.Format.CSV) {
             splitEnd.complete(rowIndex.get());
           }
           consumer.accept(batch, batchRowIndex);

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A Delta, Iceberg or S3 table, whose files several workers can read, at one version. */
-public final class SharedTable {
+public final class SharedTable implements Connector {
   /** A little under the 128 MiB of a usual row group, so that each becomes a shard. */
   private static final long MIN_RANGE_BYTES = 112 << 20;
 
@@ -140,6 +140,7 @@ public final class SharedTable {
   }
 
   /** Returns all files that the snapshot would read. A table's metadata may name files anywhere. */
+  @Override
   public Stream<String> listPaths() {
     return plan.files().stream()
         .flatMap(file ->
@@ -150,12 +151,7 @@ public final class SharedTable {
         .distinct();
   }
 
-  /** Scans the files. Blocks; an interrupt cancels. */
-  public Snapshot createSnapshot(JobTag tag) {
-    return createSnapshot(tag, SchemaInference::requireEveryColumn);
-  }
-
-  /** The same, with the schema that {@code projection} returns for that of the table. */
+  @Override
   public Snapshot createSnapshot(JobTag tag, UnaryOperator<TableSchema> projection) {
     TableOptions options = definition.inputOptions().table();
     checkOptions(options);
@@ -273,6 +269,7 @@ public final class SharedTable {
   /**
    * Throws {@code CONFLICT} unless this is the version, with the files, that {@code snapshot} has.
    */
+  @Override
   public void verifySnapshot(Snapshot snapshot) {
     Set<ShardFile> storedFiles = new LinkedHashSet<>();
     for (Shard shard : snapshot.shards()) {

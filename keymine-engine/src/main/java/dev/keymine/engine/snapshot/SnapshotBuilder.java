@@ -49,44 +49,13 @@ public final class SnapshotBuilder {
   }
 
   /**
-   * Like {@link #build}, but without a shard count or a manifest, the registered workers must be
-   * the whole cluster.
-   *
-   * @param workerIds every registered worker, live or not
-   * @param declaredWorkerCount the cluster's declared size, or 0 if none is declared
-   */
-  public static Snapshot buildOnCluster(
-      Transport transport,
-      List<String> workerIds,
-      int declaredWorkerCount,
-      JobTag tag,
-      SnapshotDefinition definition) {
-    TableCoverage coverage =
-        TableCoverage.isTableStated(definition)
-            ? null
-            : new TableCoverage(declaredWorkerCount, definition.equalFiles());
-    return new SnapshotBuilder(new WorkerCalls(transport, workerIds, definition), tag, definition)
-        .buildFromDisks(coverage, SchemaInference::requireEveryColumn);
-  }
-
-  /**
    * Lists the files, which are the whole table, decides their schema and scans each of them.
    * Blocks; an interrupt cancels.
    */
   public static Snapshot build(
       Transport transport, List<String> workerIds, JobTag tag, SnapshotDefinition definition) {
-    return build(transport, workerIds, tag, definition, UnaryOperator.identity());
-  }
-
-  /** The same, with the schema that {@code projection} returns for that of the files. */
-  public static Snapshot build(
-      Transport transport,
-      List<String> workerIds,
-      JobTag tag,
-      SnapshotDefinition definition,
-      UnaryOperator<TableSchema> projection) {
-    return new SnapshotBuilder(new WorkerCalls(transport, workerIds, definition), tag, definition)
-        .buildFromDisks(null, projection);
+    return new DiskTable(transport, workerIds, null, definition)
+        .createSnapshot(tag, UnaryOperator.identity());
   }
 
   /** The steps for every kind of table. {@code scanShards} receives the final schema. */
@@ -110,8 +79,7 @@ public final class SnapshotBuilder {
     return snapshot;
   }
 
-  private Snapshot buildFromDisks(
-      @Nullable TableCoverage coverage, UnaryOperator<TableSchema> projection) {
+  Snapshot buildFromDisks(@Nullable TableCoverage coverage, UnaryOperator<TableSchema> projection) {
     if (calls.listLiveIds().isEmpty()) {
       throw new KeymineException(ErrorCode.UNAVAILABLE, "No worker is registered");
     }
@@ -199,8 +167,7 @@ public final class SnapshotBuilder {
   }
 
   /** Returns the scans in order, without those that the tolerated loss of a worker prevents. */
-  private List<ScannedFile> scanFiles(
-      Map<String, List<ShardFile>> filesByWorker, TableSchema schema) {
+  List<ScannedFile> scanFiles(Map<String, List<ShardFile>> filesByWorker, TableSchema schema) {
     return WorkerCalls.mapWorkerFiles(
             filesByWorker,
             MAX_CONCURRENT_SCANS_PER_WORKER,

@@ -47,10 +47,8 @@ final class SnapshotFiles {
     }
     if (!unmatchedPatterns.isEmpty()) {
       calls.checkNoLoss();
-      throw new KeymineException(
-          ErrorCode.INVALID_ARGUMENT,
-          "No data file matches " + String.join(", ", unmatchedPatterns));
     }
+    checkAllMatched(unmatchedPatterns);
     Map<String, List<String>> pathsByWorker = groupPaths(listings, definition);
     if (pathsByWorker.isEmpty()) {
       calls.checkNoLoss();
@@ -116,6 +114,14 @@ final class SnapshotFiles {
           ErrorCode.INVALID_INPUT,
           "Found %d shards, but --expect-shards is %d"
               .formatted(shardCount, definition.expectedShardCount()));
+    }
+  }
+
+  static void checkAllMatched(List<String> unmatchedPatterns) {
+    if (!unmatchedPatterns.isEmpty()) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "No data file matches " + String.join(", ", unmatchedPatterns));
     }
   }
 

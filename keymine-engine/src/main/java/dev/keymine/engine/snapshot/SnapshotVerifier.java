@@ -21,22 +21,6 @@ public final class SnapshotVerifier {
   private SnapshotVerifier() {}
 
   /**
-   * Like {@link #verifyFiles}, but requires the cluster's size as {@link
-   * SnapshotBuilder#buildOnCluster} does.
-   */
-  public static void verifyOnCluster(
-      Transport transport,
-      List<String> workerIds,
-      int declaredWorkerCount,
-      SnapshotDefinition definition,
-      Snapshot snapshot) {
-    if (!TableCoverage.isTableStated(definition)) {
-      TableCoverage.checkClusterSize(declaredWorkerCount, workerIds.size());
-    }
-    verifyFiles(transport, workerIds, definition, snapshot);
-  }
-
-  /**
    * Throws {@code CONFLICT} if a file was added, removed or changed. Reads every file, because a
    * rewrite can keep the size and the modification time.
    */

@@ -114,7 +114,7 @@ class SnapshotBuilderTest {
     SnapshotDefinition definition =
         new SnapshotDefinition(
             "table", List.of("*"), List.of(), 3, EqualFiles.REPLICAS, InputOptions.DEFAULT);
-    Snapshot snapshot = SnapshotBuilder.buildOnCluster(failing, workerIds, 3, TAG, definition);
+    Snapshot snapshot = new DiskTable(failing, workerIds, 3, definition).createSnapshot(TAG);
     assertThat(snapshot.countRows()).isEqualTo(3);
     assertThat(snapshot.shards())
         .flatMap(Shard::locations)
@@ -132,7 +132,7 @@ class SnapshotBuilderTest {
     transport.removeNode("w1");
     SnapshotVerifier.verifyFiles(transport, workerIds, definition, replicated);
     assertRefused(
-        () -> SnapshotBuilder.buildOnCluster(failing, workerIds, 3, TAG, definition),
+        () -> new DiskTable(failing, workerIds, 3, definition).createSnapshot(TAG),
         ErrorCode.UNAVAILABLE,
         "Worker w0 did not answer");
   }
@@ -527,18 +527,18 @@ class SnapshotBuilderTest {
 
   private Snapshot buildOnCluster(
       int declaredWorkerCount, int expectedShardCount, EqualFiles equalFiles, String... patterns) {
-    return SnapshotBuilder.buildOnCluster(
-        transport,
-        workerIds,
-        declaredWorkerCount,
-        TAG,
-        new SnapshotDefinition(
-            "table",
-            List.of(patterns),
-            List.of(),
-            expectedShardCount,
-            equalFiles,
-            InputOptions.DEFAULT));
+    return new DiskTable(
+            transport,
+            workerIds,
+            declaredWorkerCount,
+            new SnapshotDefinition(
+                "table",
+                List.of(patterns),
+                List.of(),
+                expectedShardCount,
+                equalFiles,
+                InputOptions.DEFAULT))
+        .createSnapshot(TAG);
   }
 
   private Snapshot buildPatterns(String... patterns) {

@@ -1,6 +1,7 @@
 package dev.keymine.engine.snapshot;
 
 import dev.keymine.common.ComputePool;
+import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.ranking.ColumnDescriber;
 import dev.keymine.engine.runtime.EngineConfig;
@@ -20,6 +21,7 @@ import dev.keymine.storage.spi.SplitSizing;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** The handlers that creating a snapshot needs on a worker. */
 final class SnapshotWorker {
@@ -56,6 +58,18 @@ final class SnapshotWorker {
           return scanShard(root, request);
         });
     return router;
+  }
+
+  /** Starts whole workers that read every file of this machine. */
+  static LocalEngine startEngine(Path directory, int workerCount) {
+    return new LocalEngine(
+        IntStream.range(0, workerCount)
+            .mapToObj(i ->
+                new EngineConfig(
+                    "w" + i, 2, 128 << 20, directory.resolve("cache-" + i), 1 << 30, false, 64))
+            .toList(),
+        64 << 20,
+        (_, network) -> network);
   }
 
   /** Scans without staging any columns. */

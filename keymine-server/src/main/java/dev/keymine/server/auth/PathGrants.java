@@ -7,6 +7,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.ReadScope;
 import dev.keymine.storage.s3.S3Path;
+import dev.keymine.storage.spi.DatabaseUrl;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.ShardLocation;
 import java.nio.file.Path;
@@ -34,6 +35,10 @@ public final class PathGrants {
               .formatted(MAX_PATH_COUNT, MAX_PATH_LENGTH));
     }
     for (String text : paths) {
+      if (DatabaseUrl.isDatabaseUrl(text)) {
+        var _ = DatabaseUrl.parse(text);
+        continue;
+      }
       if (FileReference.isS3Path(text)) {
         var _ = S3Path.parse(text);
       }
@@ -60,7 +65,11 @@ public final class PathGrants {
         definition.shards().stream()
             .flatMap(shard -> shard.locations().stream())
             .map(ShardLocation::path);
-    checkPaths(caller, Stream.concat(definition.patterns().stream(), manifestPaths));
+    Stream<String> patterns =
+        definition.namesDatabase()
+            ? definition.listDatabaseUrls().stream().map(DatabaseUrl::formatUrl)
+            : definition.patterns().stream();
+    checkPaths(caller, Stream.concat(patterns, manifestPaths));
   }
 
   /** Throws {@code PERMISSION_DENIED} if any of {@code paths} is outside the grants. */

@@ -9,6 +9,7 @@ import dev.keymine.client.format.ReportFormat;
 import dev.keymine.client.format.RowSubset;
 import dev.keymine.client.format.ViolationCsv;
 import dev.keymine.client.format.ViolationParquet;
+import dev.keymine.client.format.ViolationSql;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.RuleReportJson;
 import dev.keymine.common.ErrorCode;
@@ -42,6 +43,7 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
 
   private enum ListingFormat {
     CSV,
+    SQL,
     JSON,
     PARQUET
   }
@@ -141,10 +143,25 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
         case CSV ->
             exchange.sendStream(
                 "text/csv; charset=utf-8", output -> ViolationCsv.writeRows(file, subset, output));
+        case SQL -> sendStatements(exchange, file, job, subset);
         case PARQUET -> sendParquet(exchange, file, listing.size(), subset);
         case JSON ->
             exchange.sendStream(Exchange.JSON_TYPE, output -> writeJson(file, subset, output));
       }
+    }
+  }
+
+  private void sendStatements(Exchange exchange, ViolationFile file, JobView job, RowSubset subset)
+      throws IOException {
+    if (!subset.equals(RowSubset.ALL)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT, "format=sql takes neither limit nor keep");
+    }
+    ViolationSql statements = new ViolationSql(file);
+    try (SeekableByteChannel listing =
+        service.getResultContent(exchange.getCaller(), job.id()).openChannel()) {
+      ViolationFile copy = new ViolationFile(Channels.newInputStream(listing));
+      exchange.sendStream("application/sql", output -> statements.writeStatements(copy, output));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.keymine.server.membership;
 
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.snapshot.DatabaseRequests;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.protocol.WorkerRegistration;
@@ -33,6 +34,12 @@ public final class HostLimitedTransport implements Transport {
 
   @Override
   public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
+    // A database shard that waited for a permit would keep its lock or its transaction meanwhile.
+    if (request instanceof DatabaseRequests.BeginSnapshot
+        || request instanceof DatabaseRequests.ReleaseLock
+        || request instanceof DatabaseRequests.SpoolShard) {
+      return transport.send(nodeId, request);
+    }
     Semaphore permits = Objects.requireNonNull(permitsByWorkerId.get(nodeId), nodeId);
     try {
       permits.acquire();

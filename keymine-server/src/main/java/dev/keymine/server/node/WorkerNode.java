@@ -13,6 +13,7 @@ import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.rule.driver.RuleJob;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.search.DiscoveryJob;
+import dev.keymine.engine.snapshot.DatabaseOperators;
 import dev.keymine.rpc.DeferredTransport;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.security.NodeCredentials;
@@ -20,6 +21,7 @@ import dev.keymine.rpc.socket.SocketTransport;
 import dev.keymine.server.config.WorkerConfig;
 import dev.keymine.server.http.WorkerMonitoringServer;
 import dev.keymine.server.http.WorkerStatus;
+import dev.keymine.server.protocol.CopyUpload;
 import dev.keymine.server.protocol.ExplainItem;
 import dev.keymine.server.protocol.FetchWatermark;
 import dev.keymine.server.protocol.IdentifyWorker;
@@ -34,9 +36,11 @@ import dev.keymine.server.worker.LeaderClient;
 import dev.keymine.server.worker.MembershipCache;
 import dev.keymine.server.worker.PeerConnector;
 import dev.keymine.server.worker.PeerResolver;
+import dev.keymine.server.worker.UploadFetcher;
 import dev.keymine.server.worker.UploadStore;
 import dev.keymine.server.worker.WatermarkFile;
 import dev.keymine.server.worker.WorkerAgent;
+import dev.keymine.storage.database.DatabaseAccess;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -184,6 +188,14 @@ public final class WorkerNode implements AutoCloseable {
         failure -> checkDiskAfterFailure(failure, System.nanoTime() - DISK_FAULT_WINDOW.toNanos()));
     engine.registerHandlers(router);
     uploads.registerHandlers(router);
+    router.register(CopyUpload.class, new UploadFetcher(transport, uploads)::fetchCopy);
+    lifetime
+        .addResource(
+            new DatabaseOperators(
+                DatabaseAccess.ofWorker(System.getenv()),
+                uploads::storeSpool,
+                config.engine().threadCount()))
+        .registerHandlers(router);
     router.register(IdentifyWorker.class, _ -> registration.join());
     router.register(
         FetchWatermark.class, _ -> new FetchWatermark.Reply(watermarkFile.findWatermark()));

@@ -4,5 +4,5 @@ import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.security.CoordinatorOnly;
 
-/** Deletes an uploaded file, if the worker has it. */
+/** Deletes the uploaded file or the spools with this id or group id, if the worker has any. */
 public record DeleteUpload(String uploadId) implements Request<Acknowledgement>, CoordinatorOnly {}

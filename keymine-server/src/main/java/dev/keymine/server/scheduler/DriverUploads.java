@@ -3,6 +3,7 @@ package dev.keymine.server.scheduler;
 import dev.keymine.api.JobState;
 import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.Upload;
 import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
@@ -24,7 +25,7 @@ public final class DriverUploads {
   private final ClusterState state;
   private final TermLog log;
 
-  /** The workers that each driver knows to have a copy, by the id of the uploaded snapshot. */
+  /** The workers that each driver knows to have a copy, by the id of the upload. */
   private final Map<DriverId, Map<String, List<String>>> locationsByDriver =
       new ConcurrentHashMap<>();
 
@@ -37,11 +38,11 @@ public final class DriverUploads {
         .forEach(this::recordLocations);
   }
 
-  /** Restarts the drivers that know none of the {@code holderIds} of an uploaded snapshot. */
-  public void restartDriversWithoutCopy(String snapshotId, List<String> holderIds) {
+  /** Restarts the drivers that know none of the {@code holderIds} of an upload. */
+  public void restartDriversWithoutCopy(String uploadId, List<String> holderIds) {
     locationsByDriver.keySet().removeIf(this::hasEnded);
     locationsByDriver.forEach((driver, locations) -> {
-      if (Collections.disjoint(locations.getOrDefault(snapshotId, holderIds), holderIds)) {
+      if (Collections.disjoint(locations.getOrDefault(uploadId, holderIds), holderIds)) {
         restartDriver(driver);
       }
     });
@@ -74,10 +75,11 @@ public final class DriverUploads {
     Map<String, List<String>> locations = new HashMap<>();
     for (SnapshotBinding binding : job.submission().listSnapshots()) {
       SnapshotView view = state.getSnapshot(binding.name(), binding.id());
-      if (view.upload() != null) {
+      List<Upload> uploads = view.listUploads();
+      for (int i = 0; i < uploads.size(); i++) {
         locations.put(
-            view.snapshot().id(),
-            view.snapshot().shards().getFirst().locations().stream()
+            uploads.get(i).id(),
+            view.snapshot().shards().get(i).locations().stream()
                 .map(ShardLocation::workerId)
                 .toList());
       }

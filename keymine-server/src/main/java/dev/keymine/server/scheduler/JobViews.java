@@ -55,6 +55,7 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
         .setId(job.getId())
         .setSnapshot(submission.snapshotName())
         .setSnapshotId(submission.snapshotId())
+        .setDatabase(submission.database())
         .setReferencedSnapshots(submission.referencedSnapshots())
         .setOwner(state.describeUser(submission.owner()))
         .setOptions(visibility.redactOptions())

@@ -4,6 +4,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.PartialReason;
 import dev.keymine.api.RuleTask;
+import dev.keymine.api.snapshot.Upload;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Failure;
 import dev.keymine.common.KeymineException;
@@ -38,9 +39,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's handlers of the requests that register workers and that drivers send. */
 public final class WorkerRequests {
@@ -124,10 +125,11 @@ public final class WorkerRequests {
   private List<String> listUnknownIds(List<String> snapshotIds) {
     Set<String> unknownIds = new HashSet<>(snapshotIds);
     state.listSnapshots().forEach(view -> unknownIds.remove(view.snapshot().id()));
-    state.listRetainedSnapshots().stream()
-        .map(retained -> retained.view().upload())
-        .filter(Objects::nonNull)
-        .forEach(upload -> unknownIds.remove(upload.id()));
+    Set<@Nullable String> retainedIds = new HashSet<>();
+    state
+        .listRetainedSnapshots()
+        .forEach(retained -> retainedIds.add(retained.view().findUploadGroupId()));
+    unknownIds.removeIf(id -> retainedIds.contains(Upload.getGroupId(id)));
     return List.copyOf(unknownIds);
   }
 

@@ -95,10 +95,7 @@ final class BackupOperations {
     } finally {
       state.closeBackup(opened.backup().id());
       snapshots.deleteUploadCopies(
-          opened.backup().snapshots().stream()
-              .map(stored -> stored.view().upload())
-              .filter(Objects::nonNull)
-              .toList());
+          opened.backup().snapshots().stream().map(SnapshotRecord::view).toList());
     }
   }
 
@@ -269,7 +266,7 @@ final class BackupOperations {
                   "The backup has a corrupt file of upload '" + name + "'");
             }
             return new Command.RestoreSnapshot(
-                stored.withUploadWorkers(List.of()).withRestoredFile(file));
+                stored.withUploadWorkers(0, List.of()).withRestoredFile(file));
           });
     }
   }

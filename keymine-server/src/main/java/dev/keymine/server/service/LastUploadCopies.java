@@ -28,23 +28,21 @@ final class LastUploadCopies {
     Map<String, List<StoredUpload>> filesByWorker = new HashMap<>();
     List<String> names = new ArrayList<>();
     for (SnapshotView view : snapshots) {
-      Upload upload = view.upload();
-      if (upload == null) {
-        continue;
-      }
-      List<String> holderIds =
-          view.snapshot().shards().getFirst().locations().stream()
-              .map(ShardLocation::workerId)
-              .toList();
-      if (holderIds.contains(workerId)
-          && holderIds.stream()
-              .filter(id -> !id.equals(workerId))
-              .filter(id ->
-                  filesByWorker.computeIfAbsent(id, _ -> listFiles(transport, id)).stream()
-                      .anyMatch(file -> file.id().equals(upload.id())))
-              .noneMatch(
-                  id -> isIntact(transport, id, upload, view.snapshot().shards().getFirst()))) {
-        names.add(view.snapshot().name());
+      List<Upload> uploads = view.listUploads();
+      for (int i = 0; i < uploads.size(); i++) {
+        Upload upload = uploads.get(i);
+        Shard shard = view.snapshot().shards().get(i);
+        List<String> holderIds = shard.locations().stream().map(ShardLocation::workerId).toList();
+        if (holderIds.contains(workerId)
+            && holderIds.stream()
+                .filter(id -> !id.equals(workerId))
+                .filter(id ->
+                    filesByWorker.computeIfAbsent(id, _ -> listFiles(transport, id)).stream()
+                        .anyMatch(file -> file.id().equals(upload.id())))
+                .noneMatch(id -> isIntact(transport, id, upload, shard))) {
+          names.add(view.snapshot().name());
+          break;
+        }
       }
     }
     if (!names.isEmpty()) {

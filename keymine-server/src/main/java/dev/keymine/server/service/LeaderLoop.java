@@ -178,6 +178,7 @@ public final class LeaderLoop implements AutoCloseable {
     List<StoredUpload> uploads =
         request.uploads().stream()
             .filter(upload -> !current.uploads().isPending(upload.id()))
+            .filter(upload -> !current.snapshots().isSpoolPending(upload.id()))
             .toList();
     return current
         .workerRequests()

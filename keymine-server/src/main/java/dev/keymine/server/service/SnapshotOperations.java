@@ -11,9 +11,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.DropSnapshot;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.snapshot.SharedTable;
-import dev.keymine.engine.snapshot.SnapshotBuilder;
-import dev.keymine.engine.snapshot.SnapshotVerifier;
+import dev.keymine.engine.snapshot.Connector;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.auth.PathGrants;
@@ -38,6 +36,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -45,6 +44,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,7 @@ final class SnapshotOperations {
   private final TermLog log;
   private final Transport transport;
   private final WorkerDirectory directory;
+  private final SpoolOperations spools;
   private final UserConcurrencyLimit creationLimit =
       new UserConcurrencyLimit("snapshot creations", 64);
   private final UserConcurrencyLimit explainLimit =
@@ -77,6 +79,11 @@ final class SnapshotOperations {
     this.log = log;
     this.transport = transport;
     this.directory = directory;
+    spools = new SpoolOperations(state, log, transport, directory);
+  }
+
+  boolean isSpoolPending(String uploadId) {
+    return spools.isPending(uploadId);
   }
 
   /** The scan runs on its own thread, so that a client that reconnects can join it again. */
@@ -124,9 +131,7 @@ final class SnapshotOperations {
         log.submitCommand(
             new Command.DeleteSnapshot(
                 caller, name, view.snapshot().id(), /* keepsRowCount= */ null, onlyIfUnused));
-    if (view.upload() != null) {
-      deleteUploadCopies(List.of(view.upload()));
-    }
+    deleteUploadCopies(List.of(view));
     for (WorkerRecord worker : state.listWorkers()) {
       var _ = transport.send(worker.registration().getWorkerId(), new DropSnapshot(snapshotId));
     }
@@ -202,25 +207,14 @@ final class SnapshotOperations {
 
   private SnapshotView verifySnapshot(
       User caller, SnapshotDefinition definition, SnapshotView view) {
-    List<WorkerRegistration> workers = listRegistrations();
-    SharedTable table = findSharedTable(caller, definition, workers);
-    if (table != null) {
-      table.verifySnapshot(view.snapshot());
-      return view;
-    }
-    SnapshotVerifier.verifyOnCluster(
-        createTransport(caller, workers),
-        workers.stream().map(WorkerRegistration::getWorkerId).toList(),
-        state.getConfirmedWorkerCount(),
-        definition,
-        view.snapshot());
+    openTable(caller, definition).verifySnapshot(view.snapshot());
     return view;
   }
 
-  private @Nullable SharedTable findSharedTable(
-      User caller, SnapshotDefinition definition, List<WorkerRegistration> workers) {
+  private Connector openTable(User caller, SnapshotDefinition definition) {
+    List<WorkerRegistration> workers = listRegistrations();
     List<String> workerIds = workers.stream().map(WorkerRegistration::getWorkerId).toList();
-    return SharedTable.findTable(
+    return Connector.openOnCluster(
         createTransport(caller, workers),
         workerIds,
         workerIds.stream()
@@ -243,41 +237,43 @@ final class SnapshotOperations {
 
   /** Reads the files of {@code definition}, whose paths the caller is known to be allowed. */
   Snapshot scanShards(User caller, SnapshotDefinition definition) {
-    // The scan is the first part of the nightly job, so it has the highest priority of its user.
-    JobTag tag =
-        new JobTag(
-            "snapshot-" + Identifiers.generateId(),
-            1,
-            caller.id(),
-            Permissions.allowsHighPriority(caller)
-                ? JobOptions.Priority.HIGH
-                : JobOptions.Priority.NORMAL);
-    List<WorkerRegistration> workers = listRegistrations();
-    SharedTable table = findSharedTable(caller, definition, workers);
-    if (table != null) {
-      PathGrants.checkPaths(caller, table.listPaths());
-    }
-    return table != null
-        ? table.createSnapshot(tag)
-        : SnapshotBuilder.buildOnCluster(
-            createTransport(caller, workers),
-            workers.stream().map(WorkerRegistration::getWorkerId).toList(),
-            state.getConfirmedWorkerCount(),
-            tag,
-            definition);
+    return scanShards(caller, definition, createTag(caller));
+  }
+
+  private Snapshot scanShards(User caller, SnapshotDefinition definition, JobTag tag) {
+    Connector table = openTable(caller, definition);
+    PathGrants.checkPaths(caller, table.listPaths());
+    return table.createSnapshot(tag);
+  }
+
+  /** The scan is the first part of the nightly job, so it has the highest priority of its user. */
+  private static JobTag createTag(User caller) {
+    return new JobTag(
+        "snapshot-" + Identifiers.generateId(),
+        1,
+        caller.id(),
+        Permissions.allowsHighPriority(caller)
+            ? JobOptions.Priority.HIGH
+            : JobOptions.Priority.NORMAL);
   }
 
   /**
-   * Deletes the files of those {@code uploads} that no snapshot or open backup retains. It asks
-   * every worker, since a damaged or unfinished copy is in no manifest.
+   * Deletes the uploaded files and spools of those {@code views} that no snapshot or open backup
+   * retains. It asks every worker, since a damaged or unfinished copy is in no manifest.
    */
-  void deleteUploadCopies(List<Upload> uploads) {
-    Set<Upload> unusedUploads = new HashSet<>(uploads);
+  void deleteUploadCopies(List<SnapshotView> views) {
+    Set<String> unusedIds =
+        views.stream()
+            .map(SnapshotView::findUploadGroupId)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toCollection(HashSet::new));
     state
         .listRetainedSnapshots()
-        .forEach(retained -> unusedUploads.remove(retained.view().upload()));
+        .forEach(retained -> unusedIds.remove(retained.view().findUploadGroupId()));
     for (WorkerRegistration worker : listRegistrations()) {
-      unusedUploads.forEach(upload -> deleteUpload(worker.getWorkerId(), upload));
+      for (String id : unusedIds) {
+        var _ = transport.send(worker.getWorkerId(), new DeleteUpload(id));
+      }
     }
   }
 
@@ -290,15 +286,26 @@ final class SnapshotOperations {
       User caller, SnapshotDefinition definition, List<String> readers, String requestDigest) {
     // Not for a repeated request, whose readers may have been revoked since.
     List<String> readerIds = state.readUsers(users -> users.resolveReaders(readers));
-    Snapshot snapshot = scanShards(caller, definition);
-    SnapshotView view =
-        new SnapshotView(snapshot, caller.id(), readerIds, System.currentTimeMillis());
-    log.addSnapshot(new SnapshotRecord(view, requestDigest));
+    JobTag tag = createTag(caller);
+    Supplier<SnapshotView> scan =
+        () ->
+            new SnapshotView(
+                scanShards(caller, definition, tag),
+                caller.id(),
+                readerIds,
+                System.currentTimeMillis());
+    if (definition.namesDatabase()) {
+      spools.addSnapshot(tag.jobId(), requestDigest, scan);
+    } else {
+      log.addSnapshot(new SnapshotRecord(scan.get(), requestDigest));
+    }
+    SnapshotView view = state.getSnapshot(definition.name());
+    Snapshot snapshot = view.snapshot();
     LOGGER.log(
         Level.INFO,
         "snapshot=%s created by %s with %d shards"
             .formatted(snapshot.name(), caller.name(), snapshot.shards().size()));
-    return state.getSnapshot(snapshot.name());
+    return view;
   }
 
   private String selectWorker(SnapshotView view) {

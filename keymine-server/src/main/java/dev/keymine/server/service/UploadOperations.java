@@ -287,7 +287,8 @@ final class UploadOperations {
           new Command.SetUploadWorkers(
               snapshot.name(),
               snapshot.id(),
-              Stream.concat(listedIds.stream(), intactIds.stream()).distinct().toList()));
+              Stream.concat(listedIds.stream(), intactIds.stream()).distinct().toList(),
+              0));
     }
     checkCopyCount(intactIds.size());
   }

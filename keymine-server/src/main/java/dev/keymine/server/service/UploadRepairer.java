@@ -11,9 +11,9 @@ import dev.keymine.raft.model.FileReference;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.membership.WorkerDirectory;
+import dev.keymine.server.protocol.CopyUpload;
 import dev.keymine.server.protocol.DeleteUpload;
 import dev.keymine.server.protocol.ListUploads;
-import dev.keymine.server.protocol.ReadUploadChunk;
 import dev.keymine.server.protocol.StoredUpload;
 import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.protocol.WriteUploadChunk;
@@ -40,12 +40,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the copies of uploads that are missing, corrupt or on a dead worker. Only {@link
- * #changeCopies} may be called by another thread.
+ * Replaces the copies of uploads and spools that are missing, corrupt or on a dead worker. Only
+ * {@link #changeCopies} may be called by another thread.
  */
 final class UploadRepairer {
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(3);
@@ -161,13 +162,13 @@ final class UploadRepairer {
     notifyAll();
   }
 
-  private void repairUnlessChanged(SnapshotRecord stored, Upload upload) {
+  private void repairUnlessChanged(SnapshotRecord stored, int shardIndex, Upload upload) {
     if (!tryLockUpload(upload.id())) {
       return;
     }
     try {
       if (!changedIds.contains(upload.id())) {
-        repairUpload(stored.view().snapshot(), upload, stored.restoredFile());
+        repairUpload(stored.view().snapshot(), shardIndex, upload, stored.restoredFile());
       }
     } finally {
       unlockUpload(upload.id());
@@ -181,22 +182,23 @@ final class UploadRepairer {
     verifications.values().removeIf(each -> System.nanoTime() - each.expireNanos() > 0);
     for (SnapshotRecord stored : state.listSnapshotRecords()) {
       SnapshotView view = stored.view();
-      try {
-        if (view.upload() != null && !Thread.currentThread().isInterrupted()) {
-          repairUnlessChanged(stored, view.upload());
+      List<Upload> uploads = view.listUploads();
+      for (int i = 0; i < uploads.size() && !Thread.currentThread().isInterrupted(); i++) {
+        try {
+          repairUnlessChanged(stored, i, uploads.get(i));
+        } catch (KeymineException e) {
+          LOGGER.log(
+              Level.WARNING,
+              "snapshot=%s: cannot check or replace its copies: %s"
+                  .formatted(view.snapshot().name(), e.getMessage()));
         }
-      } catch (KeymineException e) {
-        LOGGER.log(
-            Level.WARNING,
-            "snapshot=%s: cannot check or replace its copies: %s"
-                .formatted(view.snapshot().name(), e.getMessage()));
       }
     }
   }
 
   private void repairUpload(
-      Snapshot snapshot, Upload upload, @Nullable FileReference restoredFile) {
-    Shard shard = snapshot.shards().getFirst();
+      Snapshot snapshot, int shardIndex, Upload upload, @Nullable FileReference restoredFile) {
+    Shard shard = snapshot.shards().get(shardIndex);
     List<String> listedIds = shard.locations().stream().map(ShardLocation::workerId).toList();
     // In the order of the manifest, so that the original copies outlast their substitutes.
     Map<String, CopyStatus> copies = new LinkedHashMap<>();
@@ -224,15 +226,15 @@ final class UploadRepairer {
       return;
     }
     // Before any copy is made, which may take minutes.
-    listedIds = updateManifest(snapshot, listedIds, copies);
+    listedIds = updateManifest(snapshot, shardIndex, listedIds, copies);
     driverUploads.restartDriversWithoutCopy(
-        snapshot.id(),
+        upload.id(),
         listedIds.stream().filter(id -> sourceIds.contains(id) || !isLost(id)).toList());
     // Each attempt adds a copy, or excludes its source or its target.
     for (Optional<String> targetId = findMissingCopy(copies, upload, failedIds);
         targetId.isPresent() && !listSources(copies, failedIds).isEmpty();
         targetId = findMissingCopy(copies, upload, failedIds)) {
-      addCopy(snapshot, upload, targetId.get(), copies, failedIds);
+      addCopy(snapshot, shard, upload, targetId.get(), copies, failedIds);
     }
     List<String> selectedIds = selectWorkers(copies, upload, failedIds);
     List<String> surplusIds = new ArrayList<>();
@@ -251,7 +253,7 @@ final class UploadRepairer {
       surplusIds.clear();
     }
     copies.keySet().removeAll(surplusIds);
-    var _ = updateManifest(snapshot, listedIds, copies);
+    var _ = updateManifest(snapshot, shardIndex, listedIds, copies);
     if (restoredFile != null
         && listWorkers(copies, CopyStatus.INTACT).size() >= placement.getRequiredCopyCount()) {
       log.submitCommand(new Command.ReleaseRestoredFile(snapshot.name(), snapshot.id()));
@@ -296,24 +298,24 @@ final class UploadRepairer {
   /** Records the new copy in {@code copies}, or the worker that has failed in {@code failedIds}. */
   private void addCopy(
       Snapshot snapshot,
+      Shard shard,
       Upload upload,
       String targetId,
       Map<String, CopyStatus> copies,
       Set<String> failedIds) {
-    Shard shard = snapshot.shards().getFirst();
+
     String sourceId = listSources(copies, failedIds).getFirst();
     String calledId = targetId;
     try {
-      long offset = 0;
-      do {
-        int length = (int) Math.min(UploadOperations.CHUNK_BYTES, upload.sizeBytes() - offset);
+      CopyUpload.Reply reply =
+          callWorker(targetId, upload, new CopyUpload(upload, sourceId, shard.checksum()));
+      if (reply.sourceFailure() != null) {
         calledId = sourceId;
-        byte[] data =
-            callWorker(sourceId, upload, new ReadUploadChunk(upload, offset, length)).data();
-        calledId = targetId;
-        callWorker(targetId, upload, new WriteUploadChunk(upload, offset, data, shard.checksum()));
-        offset += length;
-      } while (offset < upload.sizeBytes());
+        throw new KeymineException(
+            ErrorCode.UNAVAILABLE,
+            reply.sourceFailure(),
+            reply.isTimeout() ? new TimeoutException() : null);
+      }
       discardVerifications(targetId, upload);
       // Last in the order of preference.
       copies.remove(targetId);
@@ -371,7 +373,7 @@ final class UploadRepairer {
    * Returns the new locations. A listed copy that cannot be verified stays, since it may return.
    */
   private List<String> updateManifest(
-      Snapshot snapshot, List<String> listedIds, Map<String, CopyStatus> copies) {
+      Snapshot snapshot, int shardIndex, List<String> listedIds, Map<String, CopyStatus> copies) {
     List<String> keptIds =
         copies.keySet().stream()
             .filter(id ->
@@ -381,7 +383,8 @@ final class UploadRepairer {
                             || copies.get(id) == CopyStatus.UNREADABLE)))
             .toList();
     if (!keptIds.equals(listedIds)) {
-      log.submitCommand(new Command.SetUploadWorkers(snapshot.name(), snapshot.id(), keptIds));
+      log.submitCommand(
+          new Command.SetUploadWorkers(snapshot.name(), snapshot.id(), keptIds, shardIndex));
     }
     return keptIds;
   }

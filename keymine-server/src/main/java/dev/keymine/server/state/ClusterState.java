@@ -464,8 +464,12 @@ public final class ClusterState implements ReplicatedState {
         snapshots.addSnapshot(snapshot);
       }
       case Command.BeginUpload(var uploadId) -> snapshots.recordUpload(uploadId);
-      case Command.SetUploadWorkers(var name, var snapshotId, var workerIds) ->
-          snapshots.updateSnapshot(name, snapshotId, stored -> stored.withUploadWorkers(workerIds));
+      case Command.SetUploadWorkers(var name, var snapshotId, var workerIds, var shardIndex) ->
+          snapshots.updateSnapshot(
+              name,
+              snapshotId,
+              stored ->
+                  stored.withUploadWorkers(Objects.requireNonNullElse(shardIndex, 0), workerIds));
       case Command.ReleaseRestoredFile(var name, var snapshotId) ->
           snapshots.updateSnapshot(name, snapshotId, stored -> stored.withRestoredFile(null));
       case Command.MigrateSnapshot(var name, var snapshotId, var schema, var verdict) ->

@@ -53,11 +53,19 @@ public sealed interface Command {
 
   record AddSnapshot(SnapshotRecord snapshot) implements Command {}
 
-  /** Precedes the first write of an upload, so that its files may be deleted if it fails. */
+  /**
+   * Precedes the first write of an upload or of a table's spools, so that its files may be deleted
+   * if it fails.
+   */
   record BeginUpload(String uploadId) implements Command {}
 
-  /** Replaces the workers that have the file of an uploaded snapshot. */
-  record SetUploadWorkers(String name, String snapshotId, List<String> workerIds)
+  /**
+   * Replaces the workers that have an uploaded file or a spool.
+   *
+   * @param shardIndex null, for 0, before release 0.5.0
+   */
+  record SetUploadWorkers(
+      String name, String snapshotId, List<String> workerIds, @Nullable Integer shardIndex)
       implements Command {}
 
   /** Deletes the coordinators' copy of a restored upload. */

@@ -12,6 +12,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;
 import dev.keymine.server.auth.Identifiers;
+import dev.keymine.storage.spi.DatabaseSource;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *     submit
  * @param baseline null unless the job has a {@code row_count_change}. For a check of an earlier
  *     release than 0.4.0, also null until its report is migrated
+ * @param database how the snapshot was read from a database, which outlasts its deletion
  */
 public record JobSubmission(
     String id,
@@ -45,7 +47,8 @@ public record JobSubmission(
     @Nullable String version,
     List<SnapshotBinding> referencedSnapshots,
     List<ForeignKeySearch.Key> profiledKeys,
-    @Nullable RowCountBaseline baseline) {
+    @Nullable RowCountBaseline baseline,
+    @Nullable DatabaseSource database) {
   public JobSubmission {
     // Absent from the jobs that release 0.2.0 stored.
     referencedSnapshots = Objects.requireNonNullElse(referencedSnapshots, List.of());
@@ -114,7 +117,8 @@ public record JobSubmission(
         Version.CURRENT,
         List.of(),
         List.of(),
-        null);
+        null,
+        snapshot.source().database());
   }
 
   /** Returns this job bound to its other snapshots, or throws if its task does not fit them. */
@@ -142,7 +146,8 @@ public record JobSubmission(
         version,
         bindings,
         keys,
-        baseline);
+        baseline,
+        database);
   }
 
   public JobSubmission withBaseline(@Nullable RowCountBaseline selected) {
@@ -159,7 +164,8 @@ public record JobSubmission(
         version,
         referencedSnapshots,
         profiledKeys,
-        selected);
+        selected,
+        database);
   }
 
   /** Returns whether a request with {@code requested} repeats the one that created this job. */

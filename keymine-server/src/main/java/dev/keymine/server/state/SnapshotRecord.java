@@ -6,8 +6,8 @@ import dev.keymine.raft.model.FileReference;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.TableSchema;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +30,14 @@ public record SnapshotRecord(
     return new SnapshotRecord(view, requestDigest, file, verdict);
   }
 
-  public SnapshotRecord withUploadWorkers(List<String> workerIds) {
-    Upload upload = Objects.requireNonNull(view.upload());
+  public SnapshotRecord withUploadWorkers(int shardIndex, List<String> workerIds) {
+    Upload upload = view.listUploads().get(shardIndex);
     List<ShardLocation> locations =
         workerIds.stream().map(workerId -> new ShardLocation(workerId, upload.getPath())).toList();
-    List<Shard> shards =
-        view.snapshot().shards().stream().map(shard -> shard.withLocations(locations)).toList();
+    List<Shard> shards = new ArrayList<>(view.snapshot().shards());
+    shards.set(shardIndex, shards.get(shardIndex).withLocations(locations));
     return new SnapshotRecord(
-        new SnapshotView(
-            view.snapshot().withShards(shards),
-            view.owner(),
-            view.readers(),
-            view.createTimeMillis(),
-            upload),
+        view.withSnapshot(view.snapshot().withShards(List.copyOf(shards))),
         requestDigest,
         restoredFile,
         verdict);
@@ -53,14 +48,11 @@ public record SnapshotRecord(
     if (verdict != null) {
       return this;
     }
-    SnapshotView migrated =
-        new SnapshotView(
-            view.snapshot().withSchema(schema),
-            view.owner(),
-            view.readers(),
-            view.createTimeMillis(),
-            view.upload());
-    return new SnapshotRecord(migrated, requestDigest, restoredFile, newVerdict);
+    return new SnapshotRecord(
+        view.withSnapshot(view.snapshot().withSchema(schema)),
+        requestDigest,
+        restoredFile,
+        newVerdict);
   }
 
   SnapshotRecord withReaders(List<String> readers) {

@@ -3,6 +3,7 @@ package dev.keymine.server.state;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.Upload;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.Permissions;
@@ -120,15 +121,16 @@ final class SnapshotTable {
   }
 
   boolean isKnownUpload(String uploadId) {
-    return knownUploadIds.contains(uploadId);
+    return knownUploadIds.contains(Upload.getGroupId(uploadId));
   }
 
   void addSnapshot(SnapshotRecord snapshot) {
     String name = snapshot.view().snapshot().name();
     if (findCreatedSnapshot(name, snapshot.requestDigest()) == null) {
       snapshotsByName.put(name, snapshot);
-      if (snapshot.view().upload() != null) {
-        recordUpload(snapshot.view().upload().id());
+      String groupId = snapshot.view().findUploadGroupId();
+      if (groupId != null) {
+        recordUpload(groupId);
       }
     }
   }

@@ -14,9 +14,11 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.PartialReason;
+import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.spi.DataType;
+import dev.keymine.storage.spi.SnapshotSource;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
 import java.io.ByteArrayInputStream;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** The format of log entries and state snapshots: a version byte, then the records as JSON. */
 public final class StateCodec {
@@ -50,6 +53,9 @@ public final class StateCodec {
           .addMixIn(JobOptions.class, OptionalColumnTypes.class)
           .addMixIn(TableOptions.class, OptionalColumnTypes.class)
           .addMixIn(TableSchema.class, OptionalColumnTypes.class)
+          .addMixIn(SnapshotDefinition.class, OptionalDatabase.class)
+          .addMixIn(SnapshotSource.class, OptionalDatabase.class)
+          .addMixIn(JobSubmission.class, OptionalDatabase.class)
           .registerSubtypes(Command.class.getPermittedSubclasses())
           .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
@@ -76,6 +82,13 @@ public final class StateCodec {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     @SuppressWarnings("unused") // Jackson reads only the annotation.
     Map<String, String> columnTypes = Map.of();
+  }
+
+  /** The same for what only a database table has. */
+  private abstract static class OptionalDatabase {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @SuppressWarnings("unused") // Jackson reads only the annotation.
+    @Nullable Object database;
   }
 
   private StateCodec() {}

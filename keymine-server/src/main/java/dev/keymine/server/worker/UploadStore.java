@@ -21,6 +21,7 @@ import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.ShardFile;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -37,9 +38,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The uploaded files of a worker, as {@code directory/ID/NAME}, in front of its data root. */
+/**
+ * The uploaded files and spools of a worker, as {@code directory/ID/NAME}, in front of its data
+ * root.
+ */
 public final class UploadStore implements DataRoot {
   /**
    * With {@link Upload#expireTimeMillis}, the name of an empty file. No uploaded file's name starts
@@ -194,11 +199,15 @@ public final class UploadStore implements DataRoot {
     }
   }
 
-  /** Does nothing for an unknown {@code uploadId}. */
+  /**
+   * Also deletes the spools with the group id {@code uploadId}. Does nothing for an unknown one.
+   */
   public synchronized void deleteUpload(String uploadId) {
-    if (listUploadIds().contains(uploadId)) {
+    for (String id : listUploadIds()) {
       try {
-        PathUtils.delete(directory.resolve(uploadId));
+        if (id.equals(uploadId) || Upload.getGroupId(id).equals(uploadId)) {
+          PathUtils.delete(directory.resolve(id));
+        }
       } catch (IOException failure) {
         throw DurableFiles.classifyFailure(directory, failure);
       }
@@ -234,6 +243,24 @@ public final class UploadStore implements DataRoot {
       throw DurableFiles.classifyFailure(directory, failure);
     } finally {
       writingIds.remove(upload.id());
+    }
+  }
+
+  /** Returns the shard path of the spool, once what {@code writer} writes is synced. */
+  public String storeSpool(String spoolId, IOConsumer<OutputStream> writer) throws IOException {
+    Upload spool = Upload.ofSpool(spoolId, StoredUpload.UNKNOWN_SIZE, System.currentTimeMillis());
+    Path partialFile = directory.resolve(spoolId).resolve(PARTIAL_NAME);
+    beginWrite(spool);
+    try {
+      createUploadDirectory(spool);
+      try (OutputStream output = Files.newOutputStream(partialFile)) {
+        writer.accept(output);
+      }
+      publishCopy(partialFile, spool, null);
+      return spool.getPath();
+    } finally {
+      var _ = partialFile.toFile().delete();
+      writingIds.remove(spoolId);
     }
   }
 

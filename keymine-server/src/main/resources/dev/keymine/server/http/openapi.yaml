@@ -338,7 +338,7 @@ paths:
       operationId: downloadViolations
       summary: Stream the rows that a job of kind violations has listed; 409 for any other
       parameters:
-        - {name: format, in: query, schema: {enum: [csv, json, parquet], default: csv}}
+        - {name: format, in: query, description: "sql is DELETE statements for the duplicates of a database table", schema: {enum: [csv, json, parquet, sql], default: csv}}
         - {name: keep, in: query, description: Only the rows with this value of keep, schema: {type: boolean}}
         - {name: limit, in: query, description: "Default: every row as CSV or Parquet; 100, and at most 1000, as JSON", schema: {type: integer, format: int64, minimum: 0}}
       responses:
@@ -348,6 +348,7 @@ paths:
             text/csv: {schema: {type: string}}
             application/json: {schema: {$ref: "#/components/schemas/Violations"}}
             application/vnd.apache.parquet: {schema: {type: string, format: binary}}
+            application/sql: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/jobs/{id}/file:
     parameters: [{$ref: "#/components/parameters/Id"}]
@@ -808,6 +809,24 @@ components:
       properties:
         worker: {type: string}
         path: {type: string, description: Relative to the worker's data root}
+    DatabaseSource:
+      type: [object, "null"]
+      description: How a snapshot was read from a database
+      additionalProperties: false
+      required: [consistency, primary_key, shards]
+      properties:
+        consistency: {enum: [global, per_shard]}
+        primary_key: {$ref: "#/components/schemas/Names"}
+        shards:
+          type: array
+          description: Empty in a list of jobs
+          items:
+            type: object
+            additionalProperties: false
+            required: [shard, log_position]
+            properties:
+              shard: {type: string}
+              log_position: {type: [string, "null"]}
     SnapshotRequest:
       type: object
       additionalProperties: false
@@ -830,6 +849,8 @@ components:
           description: The number of shards, or any. Plain files need it, unless shards or N-of-M names state them.
           oneOf: [{type: integer, format: int64, minimum: 1}, {enum: [any, null]}]
         equal_files: {enum: [refuse, replicas, distinct, null], description: "By default refuse, and distinct with shards."}
+        source_table: {type: [string, "null"], description: "[SCHEMA.]TABLE, for the database URLs among the paths that have no ?table="}
+        consistency: {enum: [global, per_shard, null], description: "By default global, which reads all database shards at one point in time"}
         delimiter: {type: [string, "null"]}
         header: {type: [boolean, "null"]}
         skip_lines: {type: [integer, "null"], format: int64, minimum: 0}
@@ -902,11 +923,12 @@ components:
           additionalProperties: false
           required: [kind, table_version, metadata_path, where, s3_endpoint]
           properties:
-            kind: {enum: [files, delta, iceberg]}
+            kind: {enum: [files, delta, iceberg, postgresql, mysql]}
             table_version: {type: [string, "null"], description: A 64-bit integer}
             metadata_path: {type: [string, "null"], description: The file that defines the version}
             where: {type: [string, "null"]}
             s3_endpoint: {type: [string, "null"]}
+        database: {$ref: "#/components/schemas/DatabaseSource"}
         csv_dialect:
           type: [object, "null"]
           additionalProperties: false
@@ -1311,6 +1333,7 @@ components:
         kind: {enum: [profile, check, violations, approximate, join, foreign_keys]}
         snapshot: {type: string}
         snapshot_id: {type: string, description: "Never reused, unlike the name"}
+        database: {$ref: "#/components/schemas/DatabaseSource"}
         referenced_snapshots:
           type: array
           description: The other snapshots that the job reads

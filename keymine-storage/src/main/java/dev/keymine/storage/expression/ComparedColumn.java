@@ -41,6 +41,15 @@ public final class ComparedColumn {
 
   public static ComparedColumn ofIndex(TableSchema schema, int columnIndex) {
     TableColumn column = schema.columns().get(columnIndex);
+    if (schema.isCollated(column.name())) {
+      throw createError(
+          "Column '%s' has the %s, which only keys and dependencies apply; the type text compares its bytes. %s"
+              .formatted(
+                  column.name(),
+                  Objects.requireNonNull(schema.columnTypes().get(column.name())).replace(':', ' '),
+                  new ComparedColumn(column.name(), column.type(), null)
+                      .formatDeclaration("text")));
+    }
     return new ComparedColumn(
         column.name(), column.type(), schema.columnTypes().get(column.name()));
   }

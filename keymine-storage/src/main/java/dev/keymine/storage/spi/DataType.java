@@ -3,6 +3,7 @@ package dev.keymine.storage.spi;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     that the two are equal. It is not stored.
  */
 public record DataType(Kind kind, int precision, int scale, boolean keepsSignedZero) {
+  public static final int MICROSECOND_SCALE = 6;
   public static final int NANOSECOND_SCALE = 9;
   public static final int MAX_PRECISION = 1000;
   private static final int MAX_LONG_PRECISION = 18;
@@ -63,6 +65,10 @@ public record DataType(Kind kind, int precision, int scale, boolean keepsSignedZ
 
   public static DataType of(Kind kind) {
     return new DataType(kind, kind == Kind.INT64 ? 19 : kind == Kind.UINT64 ? 20 : 0, 0);
+  }
+
+  public static DataType ofMicroseconds(Kind kind) {
+    return new DataType(kind, 0, MICROSECOND_SCALE);
   }
 
   public static DataType parseName(String name) {

@@ -52,8 +52,20 @@ public interface RowBatch {
 
   /** Reads a supported column in blocks of {@code blockRowCount} rows and a remainder. */
   default void readBlocks(int columnIndex, int blockRowCount, BlockConsumer consumer) {
-    ColumnValues values = getColumn(columnIndex);
-    int rowCount = getRowCount();
+    divideValues(getColumn(columnIndex), getRowCount(), blockRowCount, consumer);
+  }
+
+  /**
+   * Like {@link #readBlocks}, but text with a collation is replaced by keys, which are equal
+   * exactly if the texts are under that collation.
+   */
+  default void readEqualityBlocks(int columnIndex, int blockRowCount, BlockConsumer consumer) {
+    readBlocks(columnIndex, blockRowCount, consumer);
+  }
+
+  /** Passes {@code values} to {@code consumer} as {@link #readBlocks} does. */
+  static void divideValues(
+      ColumnValues values, int rowCount, int blockRowCount, BlockConsumer consumer) {
     for (int from = 0; from < rowCount; from += blockRowCount) {
       int to = Math.min(rowCount, from + blockRowCount);
       consumer.acceptValues(from == 0 ? values : values.copyRange(from, to), to - from);

@@ -30,10 +30,15 @@ public record TableSchema(
   /** The declared type of ordered categories whose order is unknown. */
   public static final String UNKNOWN_ENUM = "enum";
 
+  /** With a name, the declared type of a database's text, in which different bytes can be equal. */
+  public static final String COLLATION_PREFIX = "collation:";
+
   /** The format of every file of a table. */
   public enum Format {
     CSV,
-    PARQUET
+    PARQUET,
+    /** The rows that were read from a database. */
+    SPOOL
   }
 
   public TableSchema {
@@ -140,9 +145,9 @@ public record TableSchema(
     return dottedPaths.getOrDefault(column.name(), List.of(splitName(column)));
   }
 
-  /** Neither CSV nor a partition directory has structs. */
+  /** Only Parquet files have structs. */
   private List<String> splitName(TableColumn column) {
-    return format == Format.CSV || column.origin() == TableColumn.Origin.DIRECTORY
+    return format != Format.PARQUET || column.origin() == TableColumn.Origin.DIRECTORY
         ? List.of(column.name())
         : List.of(column.name().split("\\.", -1));
   }
@@ -216,5 +221,13 @@ public record TableSchema(
 
   public List<String> listNames() {
     return columns.stream().map(TableColumn::name).toList();
+  }
+
+  /**
+   * Returns whether only keys and dependencies can compare the column; see {@link
+   * #COLLATION_PREFIX}.
+   */
+  public boolean isCollated(String columnName) {
+    return columnTypes.getOrDefault(columnName, "").startsWith(COLLATION_PREFIX);
   }
 }

@@ -15,7 +15,9 @@ public interface TableSource {
   enum Kind {
     FILES,
     DELTA,
-    ICEBERG
+    ICEBERG,
+    POSTGRESQL,
+    MYSQL
   }
 
   /**

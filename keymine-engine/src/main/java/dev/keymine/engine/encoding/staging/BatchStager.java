@@ -102,7 +102,7 @@ final class BatchStager {
   /** An unsupported column is staged as NULLs. */
   private void readBlocks(RowBatch batch, int columnIndex, int blockRowCount, BlockWriter writer) {
     if (schema.columns().get(columnIndex).unsupportedReason() == null) {
-      batch.readBlocks(columnIndex, blockRowCount, writer);
+      batch.readEqualityBlocks(columnIndex, blockRowCount, writer);
       return;
     }
     for (int from = 0; from < batch.getRowCount(); from += blockRowCount) {

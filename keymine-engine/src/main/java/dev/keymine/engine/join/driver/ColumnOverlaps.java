@@ -25,7 +25,7 @@ final class ColumnOverlaps {
       List<SearchedColumn> columns = new ArrayList<>();
       for (int index = 0; index < table.schema().columns().size(); index++) {
         TableColumn column = table.schema().columns().get(index).markScanned();
-        if (column.unsupportedReason() == null) {
+        if (column.unsupportedReason() == null && !table.schema().isCollated(column.name())) {
           columns.add(
               new SearchedColumn(
                   columnsByTable.size(),

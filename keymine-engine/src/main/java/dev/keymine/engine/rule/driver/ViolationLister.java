@@ -4,6 +4,7 @@ import dev.keymine.api.ListingOptions;
 import dev.keymine.api.Rule;
 import dev.keymine.api.RuleSettings;
 import dev.keymine.api.RuleTask;
+import dev.keymine.api.result.RemovalTarget;
 import dev.keymine.api.result.RuleReport;
 import dev.keymine.api.result.ViolationFile;
 import dev.keymine.common.ErrorCode;
@@ -18,6 +19,7 @@ import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.engine.snapshot.ReadRow;
 import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.storage.expression.RowOrdering;
+import dev.keymine.storage.spi.DatabaseSource;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.io.BufferedOutputStream;
@@ -32,6 +34,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the rows that violate one rule. It finds the violating groups, then the positions of their
@@ -84,8 +88,16 @@ final class ViolationLister {
             ? new RulePlan(session, List.of(), List.of(rule))
             : new RulePlan(
                 session, rule.references() == null ? List.of(rule) : List.of(), List.of());
+    DatabaseSource database = session.snapshot.source().database();
+    // The primary key locates a row in its database.
+    IntStream keyIndexes =
+        database == null
+            ? IntStream.empty()
+            : database.primaryKey().stream().mapToInt(schema.listNames()::indexOf);
     columnIndexes =
-        Arrays.stream(session.options.matchColumns(schema))
+        IntStream.concat(keyIndexes, Arrays.stream(session.options.matchColumns(schema)))
+            .distinct()
+            .sorted()
             .filter(i -> !schema.columns().get(i).hasNestedValues())
             .toArray();
     shareBytes = memoryBytes / MEMORY_SHARE_COUNT;
@@ -313,11 +325,26 @@ final class ViolationLister {
         schema.findAmbiguousStructs());
   }
 
+  private @Nullable RemovalTarget findRemovalTarget() {
+    DatabaseSource database = session.snapshot.source().database();
+    boolean listsTwins =
+        rule.rhs() == null
+            && rule.references() == null
+            && !listing.listsNulls()
+            && !listing.minorityOnly();
+    return database != null
+            && !database.primaryKey().isEmpty()
+            && listsTwins
+            && columnIndexes.length == schema.columns().size()
+        ? RemovalTarget.ofSource(session.snapshot.source(), database)
+        : null;
+  }
+
   private void writeFile(ViolationFile.Header header, ExternalSorter rows) throws IOException {
     RowOrder order = new RowOrder(session.snapshot);
     DataOutputStream file =
         new DataOutputStream(new BufferedOutputStream(output.stream(), 1 << 16));
-    ViolationFile.writeHeader(header, file);
+    ViolationFile.writeHeader(header, findRemovalTarget(), file);
     long groupNumber = 0;
     for (byte[] record : rows) {
       ListedRow row = ListedRow.decodeRecord(record);

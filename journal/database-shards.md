@@ -1,0 +1,39 @@
+# Database shards
+
+## Problem
+
+A table that is sharded over many nodes usually lives in a database, and had to be exported each night. The exports of the shards are of different times.
+In a trial, 50 rows that moved between shards during one were reported as duplicates, and the removal list named their only live copies.
+[The manual](../docs/databases.md) describes what was built.
+
+## Design
+
+The alternatives in this table were reasoned about, and not built.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| The connector interface | `Connector`, on the side that directs the workers: list the paths, create a snapshot, verify it. Files, Delta, Iceberg and databases pass `ConnectorTest` | An interface of splits and readers on the workers. A database is read once, and its spools are then files, so `Shard` did not change and no stored snapshot needs a migration |
+| The spool's format | Blocks of LZ4-compressed columns, in the representation of `ColumnValues` | Parquet. A column needs a second vector for collation weights and special values, and its type is known only after the last row |
+| Copies of spools | Each spool is an `Upload`, which `UploadRepairer` keeps. The target now fetches a copy from its source, for uploads too | A second mechanism. The repair sent each chunk through the leader, which 2 TB must not |
+| Spools in a backup | Only the snapshot | The rows would pass through the leader |
+| NaN, `infinity`, zero dates | The column becomes text with a declared type | A reserved number: the infinities of a date and a timestamp would differ in a join, and a listing would show a real date |
+| Case-insensitive text | The server's own key, `WEIGHT_STRING` or `lower`, for the encoding only | A collation library, whose version differs from the server's. PostgreSQL has no function for an ICU sort key, so its nondeterministic collations are refused |
+| The driver for MySQL | MariaDB Connector/J, under the LGPL | Connector/J of MySQL, under the GPL |
+
+## Why the snapshot is one point in time
+
+A shard takes its snapshot while it holds a lock that excludes writers. No lock is released before all are held, and a release counts only if the server confirms it on the
+same session. So there was an instant at which every lock was held, and every table was as its snapshot has it. A transaction that had committed on one shard by then had prepared on all,
+and a prepared transaction keeps its locks, so it had committed on all.
+
+The tests check the assumptions against the servers. On all three, the lock waits for a transaction that a closed session has prepared, also after the server was killed and restarted.
+An idle session loses the lock after 2 s, and the attempt is then repeated.
+
+## What the tests found
+
+- **Locks fail under constant traffic across shards.** A writer that holds shard A and waits for our lock on B blocks our lock on A, and no server sees the cycle. No order of the locks avoids it,
+  since writers have none. With four writers that did nothing but move rows, the class with the 100 snapshots took 138 s on PostgreSQL and 291 s on MariaDB. The longest move took 410 and 427 ms.
+- **MariaDB's weights are not its equality in collations of several levels.** In all 92 `uca1400_*nopad_ai_cs` collations of 10.11, `STRCMP` takes `a` and `ä` or `ß` and `ss` for equal, and `WEIGHT_STRING` does not. The first guess was
+  that only padding is a problem there. All of MariaDB's collations of several levels are now refused, 278 of 449. MySQL 9.6 matches in all its 127 collations of the four character sets, on 250 texts.
+- **`GROUP_CONCAT` is no reference in MySQL 9.6.** With it, `GROUP BY` put two NULLs of a `TIME` column into two groups, and separated `ß` from `ss` in a `CHAR` column. Plain `GROUP BY`, `=` and a unique index agree with Keymine.
+- A grant for a MySQL database covered `?table=other_database.t`, since a schema is a database there.

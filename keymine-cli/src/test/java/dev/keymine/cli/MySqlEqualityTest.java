@@ -1,0 +1,249 @@
+package dev.keymine.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.keymine.testsupport.DatabaseServer;
+import dev.keymine.testsupport.DatabaseServer.Product;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.Arguments;
+
+class MySqlEqualityTest extends DatabaseEqualityContract {
+  /** With expansions, contractions, ignorable characters, and others that weigh as a space. */
+  private static final List<String> TEXTS =
+      List.of(
+          "",
+          " ",
+          "a",
+          "A",
+          "a ",
+          "a  ",
+          " a",
+          "a\t",
+          "a\0",
+          "a \0",
+          "a\u00a0",
+          "a\u3000",
+          "a \u200b",
+          "a\u00ad",
+          "ä",
+          "a\u0308",
+          "Ä",
+          "ae",
+          "æ",
+          "å",
+          "aa",
+          "ß",
+          "ss",
+          "s",
+          "ßß",
+          "ßs",
+          "ssss",
+          "ßßßßßa",
+          "ßßßßßb",
+          "üüüüüa",
+          "üüüüüb",
+          "\ufdfa".repeat(5) + "a",
+          "\ufdfa".repeat(5) + "b",
+          "ßßa",
+          "ßßb",
+          "ch",
+          "cH",
+          "c",
+          "ll",
+          "l",
+          "i",
+          "I",
+          "ı",
+          "İ",
+          "ü",
+          "y",
+          "ue",
+          "üü",
+          "üu",
+          "ﬃ",
+          "ffi",
+          "ff",
+          "ﬃa",
+          "ﬃb",
+          "\ufdfa",
+          "\ufdfaa",
+          "\ufdfab",
+          "\ufdfa\ufdfa",
+          "\ufdfa\ufdfaa",
+          "㎯",
+          "㎮",
+          "あ",
+          "ア",
+          "ｱ",
+          "中",
+          "丮",
+          "한",
+          "\u1112\u1161\u11ab",
+          "😀",
+          "😁",
+          "\ufffd",
+          "?",
+          "\u2020",
+          "\u0120",
+          "เก",
+          "กเ");
+
+  @Override
+  Product getProduct() {
+    return Product.MYSQL;
+  }
+
+  @Override
+  String getSetupStatements() {
+    return "SET GLOBAL time_zone = '+05:00', sql_mode = 'PAD_CHAR_TO_FULL_LENGTH', group_concat_max_len = 100000";
+  }
+
+  @Override
+  String getCaseInsensitiveType() {
+    return "varchar(10)";
+  }
+
+  @Override
+  List<Arguments> listSupportedTypes() {
+    String texts = "'a''\\\\b'|''|' '|'a'|'a '|'A'|'é'|'e'|'ß'|'ss'";
+    String times =
+        "'2027-01-31 12:00:00'|'2027-01-31 12:00:00.000001'|'2027-01-31 12:00:00.5'|'1970-01-02'";
+    return List.of(
+        arguments("boolean", "0|1|2|-1"),
+        arguments("tinyint unsigned", "0|127|255"),
+        arguments("smallint", "0|-1|32767"),
+        arguments("mediumint", "0|-1|8388607|-8388608"),
+        arguments("int unsigned zerofill", "0|1|4294967295"),
+        arguments("bigint", "0|-1|9223372036854775807|-9223372036854775808"),
+        arguments(
+            "bigint unsigned",
+            "0|9223372036854775807|9223372036854775808|18446744073709551615|18446744073709551614"),
+        arguments("bit(64)", "0|1|18446744073709551615|18446744073709551614"),
+        arguments("year", "0|1901|2000|'00'"),
+        arguments("float", "0|0.1|0.10000001|16777216|16777218|1e-40"),
+        arguments("double", "0|0.1|0.10000000000000002|1e300"),
+        arguments("decimal(6,2)", "1|1.0|1.004|10|0|-1"),
+        arguments("decimal(65,30)", "1|1.0|0|-1|1e-30|1e34"),
+        arguments("date", "'2027-01-31'|'0001-01-01'|'9999-12-31'|'1582-10-10'"),
+        arguments("date NULL", "'2027-03-03'|'2027-02-31'|'0000-00-00'|'2027-00-00'|'2027-01-00'"),
+        arguments("datetime", times),
+        arguments(
+            "datetime(6)",
+            times
+                + "|'0000-00-00'|'2027-02-31 00:00:10'|'2027-02-31 00:00:01'|'2027-02-31 00:00:01.1'"),
+        arguments("timestamp(3) NULL", times + "|0"),
+        arguments("time(6)", "'00:00'|'24:00'|'-00:00:00.5'|'00:00:00.5'|'838:59:59'|'-838:59:59'"),
+        arguments("char(5)", texts),
+        arguments("varchar(5)", texts),
+        arguments("text", texts),
+        arguments("longtext CHARACTER SET latin1", texts),
+        arguments("varchar(5) COLLATE utf8mb4_bin", texts),
+        arguments("binary(3)", "''|'a'|'a '|'A'|X'6100'"),
+        arguments("varbinary(3)", "''|'a'|'a '|'A'|X'6100'"),
+        arguments("blob", "''|X'00'|X'ff'|X'fe'"),
+        arguments("enum('low', 'it''s', 'high')", "'low'|'LOW'|'it''s'|'none'"));
+  }
+
+  @Override
+  List<Arguments> listUnsupportedTypes() {
+    return List.of(
+        arguments("point", "POINT(1, 2)", "type point"),
+        arguments("set('a', 'b')", "'a'", "type set"),
+        arguments("varchar(5) CHARACTER SET sjis", "'a'", "collation sjis_japanese_ci"));
+  }
+
+  /**
+   * Each collation of the supported character sets either groups as the server's {@code =} does, or
+   * is refused.
+   */
+  @Test
+  void matchesOrRefusesEveryCollation() {
+    DatabaseServer server = shards.getServer(0);
+    List<String> collations =
+        server.queryRows(
+            "SELECT %s FROM information_schema.collation_character_set_applicability WHERE character_set_name IN ('utf8mb4', 'utf8mb3', 'latin1', 'ascii')"
+                .formatted(
+                    shards.product() == Product.MYSQL ? "collation_name" : "full_collation_name"));
+    Random random = new Random(45);
+    List<String> texts = new ArrayList<>(TEXTS);
+    List<String> characters = TEXTS.stream().filter(text -> text.length() <= 2).toList();
+    while (texts.size() < 250) {
+      texts.add(
+          characters.get(random.nextInt(25)) + characters.get(random.nextInt(characters.size())));
+    }
+    List<String> refused = new ArrayList<>();
+    List<String> mismatches = new ArrayList<>();
+    for (String collation : collations) {
+      server.execute(
+          "SET sql_mode = ''; DROP TABLE IF EXISTS collated; CREATE TABLE collated (id int, v varchar(6) COLLATE %s); INSERT INTO collated VALUES %s"
+              .formatted(
+                  collation,
+                  IntStream.range(0, texts.size())
+                      .mapToObj(id ->
+                          "(%d, _utf8mb4 X'%s')"
+                              .formatted(
+                                  id,
+                                  HexFormat.of()
+                                      .formatHex(texts.get(id).getBytes(StandardCharsets.UTF_8))))
+                      .collect(Collectors.joining(","))));
+      CommandResult listing =
+          CommandResult.runCommand(
+              Map.of(),
+              "violations",
+              server.getUrl() + "?table=collated",
+              "--lhs",
+              "v",
+              "--columns",
+              "id");
+      if (listing.error().contains("collation " + collation + " cannot be matched exactly")) {
+        refused.add(collation);
+        continue;
+      }
+      List<String> expected =
+          server.queryRows(
+              "SELECT DISTINCT GROUP_CONCAT(b.id ORDER BY b.id) FROM collated a, collated b WHERE STRCMP(a.v, b.v) = 0 GROUP BY a.id HAVING count(*) > 1");
+      List<String> actual = parseGroups(listing);
+      if (!Set.copyOf(actual).equals(Set.copyOf(expected))) {
+        mismatches.add(
+            collation
+                + ": "
+                + actual.stream().filter(group -> !expected.contains(group)).toList()
+                + ", expected "
+                + expected.stream().filter(group -> !actual.contains(group)).toList());
+      }
+    }
+    System.out.printf("%d of %d collations are refused%n", refused.size(), collations.size());
+    assertThat(mismatches).isEmpty();
+    assertThat(refused)
+        .doesNotContain(
+            "utf8mb4_general_ci",
+            "utf8mb4_unicode_ci",
+            "utf8mb4_unicode_520_ci",
+            "utf8mb4_0900_ai_ci",
+            "utf8mb4_uca1400_ai_ci",
+            "utf8mb4_bin",
+            "latin1_swedish_ci");
+  }
+
+  @Test
+  void listsATimestampInUtc() {
+    assertThat(
+            runCommand(
+                    "violations",
+                    createTable("timestamp NULL", "'2027-01-31 12:00:01'|'2027-01-31 12:00:01'"),
+                    "--lhs",
+                    "v")
+                .assertSuccess())
+        .contains("2027-01-31T07:00:01Z");
+  }
+}

@@ -1,0 +1,150 @@
+package dev.keymine.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.keymine.testsupport.DatabaseServer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PostgresEqualityTest extends DatabaseEqualityContract {
+  @Override
+  DatabaseServer.Product getProduct() {
+    return DatabaseServer.Product.POSTGRESQL;
+  }
+
+  @Override
+  String getSetupStatements() {
+    return """
+    CREATE EXTENSION citext;
+    CREATE TYPE mood AS ENUM ('low', 'Low', '', 'a "b", c', 'high');
+    CREATE TYPE pair AS (a int, b int);
+        CREATE DOMAIN amount AS numeric(6, 2);
+    CREATE DOMAIN price AS amount;
+    CREATE DOMAIN public.uuid AS jsonb;
+    CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+    """;
+  }
+
+  @Override
+  String getCaseInsensitiveType() {
+    return "citext";
+  }
+
+  @Override
+  List<Arguments> listSupportedTypes() {
+    String floats = "0|'-0'|'NaN'|-'NaN'::float8|'Infinity'|'-Infinity'|0.1|0.10000001|1e-40";
+    String texts =
+        "E'a''\\\\\\nb'|''|' '|'a'|'a '|' a'|'A'|'é'|E'e\\u0301'|'É'|E'a\\t'|'ß'|'ss'|'😀'";
+    String timestamps =
+        "'2027-01-31 12:00+01'|'2027-01-31 11:00Z'|'2027-01-31 12:00:00.000001Z'|'1969-12-31 23:59:59.5'|'4713-01-01 BC'";
+    return List.of(
+        arguments("boolean", "true|false"),
+        arguments("smallint", "0|-1|32767|-32768"),
+        arguments("integer", "0|-1|2147483647|-2147483648"),
+        arguments("bigint", "0|-1|9223372036854775807|-9223372036854775808"),
+        arguments("oid", "0|1|4294967295"),
+        arguments("real", floats),
+        arguments("double precision", floats),
+        arguments(
+            "numeric", "1|1.0|1.00|10|100|0|-0.0|0.1|1e-30|1e300|'NaN'|'Infinity'|'-Infinity'"),
+        arguments(
+            "numeric(18,5)",
+            "1|1.0|10000|0.0001|0.00001|0|-1|9999999999999.99999|-9999999999999.99999"),
+        arguments("numeric(6,2)", "1|1.0|1.004|10|0|-1|'NaN'"),
+        arguments("numeric(40,10)", "1|1.0|0|-1|128|1e29|'NaN'"),
+        arguments("numeric(3,-2)", "100|149|150|0"),
+        arguments("numeric(2,5)", "0.00012|0.000121|0"),
+        arguments("price", "1|1.001|2"),
+        arguments("money", "1|1.001|2|-1"),
+        arguments("text", texts),
+        arguments("text COLLATE \"en-x-icu\"", texts),
+        arguments("varchar(5)", texts),
+        arguments("char(5)", texts),
+        arguments("bpchar", texts),
+        arguments("name", texts),
+        arguments("citext", texts),
+        arguments("\"char\"", "''|' '|'a'|'A'"),
+        arguments("bytea", "''|'\\x00'|'\\x0000'|'\\xff'|'a'"),
+        arguments(
+            "date",
+            "'2027-01-31'|'1970-01-01'|'2000-01-01'|'0001-01-01 BC'|'0001-01-01'|'5874897-12-31'|'infinity'|'-infinity'"),
+        arguments("time", "'00:00'|'24:00'|'12:00:00.000001'|'12:00'"),
+        arguments("timetz", "'12:00+01'|'11:00Z'|'12:00Z'|'12:00:00.0+01:00'"),
+        arguments("timestamp", timestamps),
+        arguments("timestamptz", timestamps),
+        arguments("timestamptz(3)", timestamps + "|'infinity'|'-infinity'|'294276-12-31 23:00Z'"),
+        arguments(
+            "interval",
+            "'1 month'|'30 days'|'720 hours'|'1 year'|'360 days'|'365 days'|'0'|'1 day -24 hours'|'-1 us'|'-45 days -0.5 s'|'45 days 0.5 s'"),
+        arguments(
+            "interval(3)",
+            "'1 day'|'24 hours'|'178000000 years'|'177999999 years 360 days'|'-178000000 years'"),
+        arguments(
+            "uuid",
+            "'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'|'A0EEBC999C0B4EF8BB6D6BB9BD380A11'|'00000000-0000-0000-0000-000000000000'"),
+        arguments("mood", "'low'|'Low'|''|'a \"b\", c'"),
+        arguments("inet", "'10.0.0.1'|'10.0.0.1/32'|'10.0.0.1/8'|'::1'|'0:0::1'|'::ffff:10.0.0.1'"),
+        arguments("cidr", "'10/8'|'10.0.0.0/8'|'10.0.0.0/16'"),
+        arguments("macaddr", "'08:00:2b:01:02:03'|'0800.2B01.0203'|'08:00:2b:01:02:04'"),
+        arguments("macaddr8", "'08:00:2b:01:02:03'|'08:00:2b:ff:fe:01:02:03'|'08:00:2b:01:02:04'"),
+        arguments("bit(2)", "B'00'|B'10'"),
+        arguments("varbit", "B''|B'0'|B'00'|B'1'"));
+  }
+
+  @Override
+  List<Arguments> listUnsupportedTypes() {
+    return List.of(
+        arguments("jsonb", "'1.0'", "type jsonb"),
+        arguments("public.uuid", "'1.0'", "type jsonb"),
+        arguments("numeric[]", "'{1.0}'", "type numeric[]"),
+        arguments("pair", "'(,)'", "type public.pair"),
+        arguments("point", "'(1,2)'", "type point"),
+        arguments("text COLLATE caseless", "'a'", "collation caseless"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          numeric(18,5) | -1234567890123.00045     | -1234567890123.00045
+          numeric(6,2)  | 'NaN'                    | NaN
+          numeric(40,2) | 1.5                      | 1.50
+          date          | '1999-12-31'             | 1999-12-31
+          timestamptz   | '2027-01-31 12:00:01+01' | 2027-01-31T11:00:01Z
+          interval      | '1 day 1 ms'             | 86400.001000 s
+          """)
+  void listsTheStoredValue(String type, String literal, String expected) {
+    assertThat(
+            runCommand("violations", createTable(type, literal + "|" + literal), "--lhs", "v")
+                .assertSuccess())
+        .contains(",\"" + expected + "\"\n");
+  }
+
+  @Test
+  void ordersAnEnumAsItsTypeDoes() {
+    assertThat(
+            listGroups(
+                createTable("mood", "'low'|'low'|'high'|'high'"), "v", "--rule-where", "v > 'Low'"))
+        .containsExactly("2,3");
+  }
+
+  @Test
+  void refusesToCompareInfinityWithALiteral() {
+    assertThat(
+            runCommand(
+                    "violations",
+                    createTable("date", "'2027-01-01'|'infinity'"),
+                    "--lhs",
+                    "v",
+                    "--rule-where",
+                    "v > '2026-01-01'")
+                .error())
+        .contains("has the value 'infinity'");
+  }
+}

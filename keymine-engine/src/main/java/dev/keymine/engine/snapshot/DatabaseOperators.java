@@ -1,0 +1,175 @@
+package dev.keymine.engine.snapshot;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.PeriodicTask;
+import dev.keymine.engine.snapshot.DatabaseRequests.BeginSnapshot;
+import dev.keymine.engine.snapshot.DatabaseRequests.CloseShard;
+import dev.keymine.engine.snapshot.DatabaseRequests.OpenShard;
+import dev.keymine.engine.snapshot.DatabaseRequests.Outcome;
+import dev.keymine.engine.snapshot.DatabaseRequests.ReleaseLock;
+import dev.keymine.engine.snapshot.DatabaseRequests.SpoolShard;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.storage.database.DatabaseAccess;
+import dev.keymine.storage.database.DatabaseShard;
+import dev.keymine.storage.spool.SpoolWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import org.apache.commons.io.function.IOConsumer;
+
+/** The worker side of {@link DatabaseTable}. */
+public final class DatabaseOperators implements AutoCloseable {
+  /** A session ends after this long without a request, since the leader is then gone. */
+  private static final Duration SESSION_LEASE = Duration.ofSeconds(30);
+
+  private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(1);
+
+  /** Limits the load on a server. */
+  private static final int MAX_RANGE_COUNT = 4;
+
+  /** Where a worker keeps its spools. */
+  public interface SpoolStore {
+    /** Stores what {@code writer} writes, and returns its path under the worker's data root. */
+    String storeSpool(String spoolId, IOConsumer<OutputStream> writer) throws IOException;
+  }
+
+  private final DatabaseAccess access;
+  private final SpoolStore store;
+  private final int threadCount;
+  private final Map<String, Session> sessions = new ConcurrentHashMap<>();
+  private final PeriodicTask expiry = new PeriodicTask(EXPIRY_INTERVAL, this::expireSessions);
+
+  public DatabaseOperators(DatabaseAccess access, SpoolStore store, int threadCount) {
+    this.access = access;
+    this.store = store;
+    this.threadCount = threadCount;
+  }
+
+  public void registerHandlers(RequestRouter router) {
+    router.register(OpenShard.class, this::openShard);
+    router.register(
+        BeginSnapshot.class,
+        request ->
+            getSession(request.sessionId())
+                .runStep(
+                    2 * request.attemptIndex(),
+                    shard ->
+                        shard.tryBeginSnapshot(Duration.ofMillis(request.lockTimeoutMillis()))));
+    router.register(
+        ReleaseLock.class,
+        request ->
+            getSession(request.sessionId())
+                .runStep(
+                    2 * request.attemptIndex() + 1,
+                    shard -> shard.releaseLock(request.keepsSnapshot())));
+    router.register(SpoolShard.class, this::spoolShard);
+    router.registerAction(CloseShard.class, request -> closeSession(request.sessionId()));
+  }
+
+  @Override
+  public void close() {
+    expiry.close();
+    sessions.keySet().forEach(this::closeSession);
+  }
+
+  private OpenShard.Result openShard(OpenShard request) {
+    // A range waits for its server about half of the time.
+    int maxRangeCount =
+        Math.clamp(2L * threadCount / request.workerShardCount(), 1, MAX_RANGE_COUNT);
+    DatabaseShard opened =
+        DatabaseShard.open(request.url(), access, request.needsLock(), maxRangeCount);
+    DatabaseShard shard =
+        sessions.computeIfAbsent(request.sessionId(), _ -> new Session(opened)).shard;
+    if (!shard.equals(opened)) {
+      opened.close();
+    }
+    return new OpenShard.Result(shard.getLayout(), shard.getRangeCount());
+  }
+
+  private SpoolShard.Result spoolShard(SpoolShard request) {
+    Session session = getSession(request.sessionId());
+    session.beginRead();
+    try {
+      Map<Integer, String> paths = new ConcurrentSkipListMap<>();
+      List<SpoolWriter.Summary> summaries =
+          session.shard.readRanges(
+              request.columnNames(),
+              (index, writer) ->
+                  paths.put(index, store.storeSpool(request.spoolIds().get(index), writer)));
+      return new SpoolShard.Result(
+          session.shard.findLogPosition(), List.copyOf(paths.values()), summaries);
+    } finally {
+      closeSession(request.sessionId());
+    }
+  }
+
+  private Session getSession(String sessionId) {
+    Session session = sessions.get(sessionId);
+    if (session == null) {
+      throw createLostError();
+    }
+    session.lastUseNanos = System.nanoTime();
+    return session;
+  }
+
+  private static KeymineException createLostError() {
+    return new KeymineException(
+        ErrorCode.UNAVAILABLE, "its connections to the database have ended");
+  }
+
+  private void closeSession(String sessionId) {
+    Session session = sessions.remove(sessionId);
+    if (session != null) {
+      session.shard.close();
+    }
+  }
+
+  private void expireSessions() {
+    sessions.forEach((sessionId, session) -> {
+      if (!session.isReading
+          && System.nanoTime() - session.lastUseNanos > SESSION_LEASE.toNanos()) {
+        closeSession(sessionId);
+      }
+    });
+  }
+
+  private static final class Session {
+    final DatabaseShard shard;
+    volatile long lastUseNanos = System.nanoTime();
+    volatile boolean isReading;
+
+    /** Even after a {@link BeginSnapshot}, and odd after a {@link ReleaseLock}. */
+    @GuardedBy("this")
+    private int lastStepIndex = -1;
+
+    @GuardedBy("this")
+    private boolean hasSnapshot;
+
+    Session(DatabaseShard shard) {
+      this.shard = shard;
+    }
+
+    synchronized Outcome runStep(int stepIndex, Predicate<DatabaseShard> step) {
+      if (stepIndex == lastStepIndex + 1) {
+        lastStepIndex = stepIndex;
+        hasSnapshot = false;
+        hasSnapshot = step.test(shard);
+      }
+      return new Outcome(stepIndex == lastStepIndex && hasSnapshot);
+    }
+
+    synchronized void beginRead() {
+      if (isReading || !hasSnapshot || lastStepIndex % 2 == 0) {
+        throw createLostError();
+      }
+      isReading = true;
+    }
+  }
+}

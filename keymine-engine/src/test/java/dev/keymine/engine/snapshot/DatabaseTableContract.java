@@ -1,0 +1,370 @@
+package dev.keymine.engine.snapshot;
+
+import static dev.keymine.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.snapshot.DatabaseOptions;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.common.ComputePool;
+import dev.keymine.common.Futures;
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.rpc.InMemoryTransport;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.rpc.Transport;
+import dev.keymine.storage.database.DatabaseAccess;
+import dev.keymine.storage.spi.DatabaseSource;
+import dev.keymine.storage.spi.DatabaseSource.Consistency;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.testsupport.Conditions;
+import dev.keymine.testsupport.DatabaseServer;
+import dev.keymine.testsupport.DatabaseServer.Product;
+import dev.keymine.testsupport.DatabaseShards;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The snapshots of a table on four servers of one product, while other sessions use it. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class DatabaseTableContract {
+  private static final int SHARD_COUNT = 4;
+  private static final int WRITER_COUNT = 2;
+
+  DatabaseShards shards;
+  LocalEngine engine;
+  private final Product product = getProduct();
+  private final InMemoryTransport network = new InMemoryTransport();
+  private final ComputePool computePool = new ComputePool(2);
+  private DatabaseOperators operators;
+
+  abstract Product getProduct();
+
+  /**
+   * Returns the statements that create {@code user}, who may read {@code table} and not lock it.
+   */
+  abstract String formatReader(String user, String table);
+
+  /** Returns the statements after which that user has the documented privileges. */
+  abstract String formatLockGrant(String user, String table);
+
+  @BeforeAll
+  void startServers(@TempDir Path directory) {
+    shards = DatabaseShards.start(product, SHARD_COUNT);
+    engine = SnapshotWorker.startEngine(directory, 2);
+    RequestRouter router =
+        SnapshotWorker.createRouter("w", directory, network, computePool, new AtomicInteger());
+    operators =
+        new DatabaseOperators(
+            DatabaseAccess.ofLocalCommand(Map.of()),
+            (spoolId, writer) -> {
+              try (OutputStream output = Files.newOutputStream(directory.resolve(spoolId))) {
+                writer.accept(output);
+              }
+              return spoolId;
+            },
+            SHARD_COUNT);
+    operators.registerHandlers(router);
+    network.addNode("w", router);
+  }
+
+  @AfterEach
+  void checkNoSessionRemains() {
+    shards.waitUntilUnused();
+  }
+
+  @AfterAll
+  void stopServers() {
+    computePool.close();
+    if (shards != null) {
+      operators.close();
+      engine.close();
+      shards.close();
+    }
+  }
+
+  @Test
+  void seesEachRowOnceWhileRowsMoveByTwoPhaseCommit() {
+    shards.createTable("moving", 100, 3);
+    AtomicBoolean isStopped = new AtomicBoolean();
+    AtomicLong moveCount = new AtomicLong();
+    List<Future<Long>> writers = new ArrayList<>();
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      try {
+        IntStream.range(0, WRITER_COUNT)
+            .forEach(id -> writers.add(executor.submit(() -> moveRow(id, isStopped, moveCount))));
+        for (int i = 0; i < 100; i++) {
+          long previousCount = moveCount.get();
+          waitUntil(() -> moveCount.get() > previousCount);
+          assertWhole(createSnapshot("moving", null), 400);
+        }
+      } finally {
+        isStopped.set(true);
+      }
+    }
+    long longestNanos = writers.stream().mapToLong(Futures::await).max().orElseThrow();
+    System.out.printf(
+        "%s: %d moves, the longest in %d ms%n", product, moveCount.get(), longestNanos / 1_000_000);
+  }
+
+  /**
+   * Moves the row {@code id} from shard 0 between random shards, and returns the longest move's
+   * nanoseconds.
+   */
+  private long moveRow(int id, AtomicBoolean isStopped, AtomicLong moveCount) throws SQLException {
+    List<Statement> statements = new ArrayList<>();
+    long longestNanos = 0;
+    try {
+      for (DatabaseServer server : shards.servers()) {
+        statements.add(server.connect().createStatement());
+      }
+      Random random = new Random(id);
+      String name = "move" + id;
+      for (int source = 0; !isStopped.get(); moveCount.incrementAndGet()) {
+        int target = (source + 1 + random.nextInt(SHARD_COUNT - 1)) % SHARD_COUNT;
+        List<Statement> branches =
+            new ArrayList<>(List.of(statements.get(source), statements.get(target)));
+        long startNanos = System.nanoTime();
+        branches
+            .getFirst()
+            .execute(shards.formatBegin(name) + "; DELETE FROM moving WHERE id = " + id);
+        branches
+            .getLast()
+            .execute(shards.formatBegin(name) + "; INSERT INTO moving VALUES (" + id + ", 0, '')");
+        Collections.shuffle(branches, random);
+        for (String sql : List.of(shards.formatPrepare(name), shards.formatCommit(name))) {
+          for (Statement branch : branches) {
+            branch.execute(sql);
+          }
+        }
+        longestNanos = Math.max(longestNanos, System.nanoTime() - startNanos);
+        source = target;
+      }
+    } finally {
+      for (Statement statement : statements) {
+        statement.getConnection().close();
+      }
+    }
+    return longestNanos;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAHalfCommittedTransaction(boolean restartsServer) throws IOException {
+    String table = "half_" + restartsServer;
+    shards.createTable(table, 10, 3);
+    shards
+        .getServer(0)
+        .execute(
+            shards.formatBegin(table)
+                + "; DELETE FROM "
+                + table
+                + " WHERE id = 0; "
+                + shards.formatPrepare(table));
+    shards.getServer(1).execute("INSERT INTO " + table + " VALUES (0, 0, '')");
+    if (restartsServer) {
+      shards.getServer(0).killProcess();
+      shards.getServer(0).startProcess();
+    }
+    try {
+      assertThatThrownBy(() -> createSnapshot(table, network, Duration.ofMillis(500)))
+          .hasMessageContainingAll(
+              shards.getServer(0).getAddress(), "prepared transaction", "--consistency per-shard");
+      Snapshot torn = createSnapshot(table, Consistency.PER_SHARD);
+      assertThat(torn.countRows()).isEqualTo(41);
+      assertThat(torn.source().database().consistency()).isEqualTo(Consistency.PER_SHARD);
+    } finally {
+      shards.getServer(0).execute(shards.formatCommit(table));
+    }
+    assertWhole(createSnapshot(table, null), 40);
+  }
+
+  @Test
+  void discardsTheSnapshotsOfAnExpiredLock() {
+    shards.createTable("expiring", 10, 3);
+    AtomicBoolean isDelayed = new AtomicBoolean();
+    CompletableFuture<Boolean> firstLock = new CompletableFuture<>();
+    // Shard 0 has its snapshot. Its lock expires, and a row moves to shard 1 before that has one.
+    Transport transport =
+        new Transport() {
+          @Override
+          public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
+            if (request instanceof DatabaseRequests.BeginSnapshot begin
+                && begin.attemptIndex() == 0) {
+              if (begin.sessionId().endsWith("/0")) {
+                R reply = network.call(nodeId, withLongTimeout(begin));
+                firstLock.complete(true);
+                return CompletableFuture.completedFuture(reply);
+              }
+              firstLock.join();
+              moveOnce();
+            }
+            return network.send(nodeId, request);
+          }
+
+          private synchronized void moveOnce() {
+            if (!isDelayed.getAndSet(true)) {
+              shards.getServer(0).execute("DELETE FROM expiring WHERE id = 0");
+              shards.getServer(1).execute("INSERT INTO expiring VALUES (0, 0, '')");
+            }
+          }
+        };
+    assertThat(createSnapshot("expiring", transport, Conditions.TIMEOUT).countRows()).isEqualTo(40);
+    assertThat(isDelayed).isTrue();
+  }
+
+  @SuppressWarnings("unchecked") // The caller replaces a request of the same class.
+  private static <R> Request<R> withLongTimeout(DatabaseRequests.BeginSnapshot begin) {
+    return (Request<R>) new DatabaseRequests.BeginSnapshot(begin.sessionId(), 0, 10_000);
+  }
+
+  @Test
+  void readsAllRangesOfAShardUnderOneSnapshot() {
+    shards.createTable("wide", 20_000, 1_000);
+    AtomicBoolean isChanged = new AtomicBoolean();
+    Transport transport =
+        new Transport() {
+          @Override
+          public synchronized <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
+            if (request instanceof DatabaseRequests.SpoolShard && !isChanged.getAndSet(true)) {
+              shards.execute("DELETE FROM wide WHERE zone = 3");
+            }
+            return network.send(nodeId, request);
+          }
+        };
+    Snapshot snapshot = createSnapshot("wide", transport, Conditions.TIMEOUT);
+    assertThat(snapshot.shards()).hasSize(2 * SHARD_COUNT).allMatch(shard -> shard.rowCount() > 0);
+    assertThat(snapshot.countRows()).isEqualTo(80_000);
+    assertWhole(createSnapshot("wide", null), 4 * 17_143);
+  }
+
+  @Test
+  void recordsTheKeyAndEachLogPosition() {
+    shards.createTable("logged", 10, 3);
+    DatabaseSource before = createSnapshot("logged", null).source().database();
+    shards.execute("UPDATE logged SET zone = 9");
+    DatabaseSource after = createSnapshot("logged", null).source().database();
+    assertThat(after.consistency()).isEqualTo(Consistency.GLOBAL);
+    assertThat(after.primaryKey()).containsExactly("id");
+    assertThat(after.positions())
+        .hasSize(SHARD_COUNT)
+        .allMatch(position -> position.logPosition() != null)
+        .doesNotContainAnyElementsOf(before.positions());
+  }
+
+  @Test
+  void needsThePrivilegeToLockOnlyForSeveralShardsAtOneTime() {
+    shards.createTable("granted", 10, 3);
+    shards.execute(formatReader("reader", "granted"));
+    List<String> urls = shards.servers().stream().map(server -> server.getUrl("reader")).toList();
+    assertThatThrownBy(() -> createSnapshot(urls, "granted", null))
+        .hasMessageContainingAll("user 'reader'", "privilege", "--consistency per-shard");
+    assertWhole(createSnapshot(urls, "granted", Consistency.PER_SHARD), 40);
+    assertWhole(createSnapshot(urls.subList(0, 1), "granted", null), 10);
+    shards.execute(formatLockGrant("reader", "granted"));
+    assertWhole(createSnapshot(urls, "granted", null), 40);
+  }
+
+  @Test
+  void refusesOneTableUnderTwoNames() {
+    shards.createTable("aliased", 10, 3);
+    String url = shards.listUrls().getFirst();
+    assertThatThrownBy(() ->
+            createSnapshot(List.of(url, url.replace("127.0.0.1", "localhost")), "aliased", null))
+        .hasMessageContaining("its rows are also those of");
+  }
+
+  @Test
+  void refusesShardsWithTheSameRows() {
+    shards.execute("CREATE TABLE copied (id int); INSERT INTO copied VALUES (1)");
+    assertThatThrownBy(() -> createSnapshot("copied", null))
+        .hasMessageContainingAll("the same rows", "--equal-files distinct");
+  }
+
+  @Test
+  void matchesColumnsByNameAndRefusesADifference() {
+    shards.createTable("altered", 10, 3);
+    shards
+        .getServer(2)
+        .execute(
+            "DROP TABLE altered; CREATE TABLE altered (note text, zone smallint, id int); INSERT INTO altered VALUES ('x', 1, 20)");
+    assertWhole(createSnapshot("altered", null), 31);
+    shards.getServer(2).execute("ALTER TABLE altered DROP COLUMN zone");
+    assertThatThrownBy(() -> createSnapshot("altered", null))
+        .hasMessageContaining("column 'zone' is missing");
+    shards.getServer(2).execute("ALTER TABLE altered ADD COLUMN zone date");
+    assertThatThrownBy(() -> createSnapshot("altered", null))
+        .hasMessageContaining("column 'zone' is date");
+  }
+
+  @Test
+  void refusesAViewAndAMissingTable() {
+    shards.createTable("viewed", 10, 3);
+    shards.execute("CREATE VIEW a_view AS SELECT * FROM viewed");
+    assertThatThrownBy(() -> createSnapshot("a_view", null)).hasMessageContaining(" is a view");
+    shards.getServer(3).execute("DROP VIEW a_view; DROP TABLE viewed");
+    assertThatThrownBy(() -> createSnapshot("viewed", null))
+        .hasMessageContainingAll(shards.getServer(3).getAddress(), "exist");
+  }
+
+  void assertWhole(Snapshot snapshot, long expectedRowCount) {
+    assertThat(snapshot.countRows()).isEqualTo(expectedRowCount);
+    assertThat(engine.explain(snapshot, List.of("id"), null, false).holds()).isTrue();
+  }
+
+  Snapshot createSnapshot(String table, Consistency consistency) {
+    return createSnapshot(shards.listUrls(), table, consistency);
+  }
+
+  Snapshot createSnapshot(List<String> urls, String table, Consistency consistency) {
+    return engine.createSnapshot(
+        defineSnapshot(urls, table, consistency), UnaryOperator.identity());
+  }
+
+  private Snapshot createSnapshot(String table, Transport transport, Duration retryTimeout) {
+    return new DatabaseTable(
+            transport, List.of("w"), defineSnapshot(shards.listUrls(), table, null), retryTimeout)
+        .createSnapshot(new JobTag(table, 1, "user", JobOptions.Priority.NORMAL));
+  }
+
+  private static SnapshotDefinition defineSnapshot(
+      List<String> urls, String table, Consistency consistency) {
+    return new SnapshotDefinition(
+        "t",
+        urls,
+        List.of(),
+        SnapshotDefinition.NO_SHARD_COUNT,
+        SnapshotDefinition.EqualFiles.REFUSE,
+        InputOptions.DEFAULT,
+        new DatabaseOptions(table, consistency));
+  }
+}

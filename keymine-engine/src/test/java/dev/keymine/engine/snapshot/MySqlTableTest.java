@@ -1,0 +1,63 @@
+package dev.keymine.engine.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.storage.spi.DatabaseSource.Consistency;
+import dev.keymine.testsupport.DatabaseServer;
+import dev.keymine.testsupport.DatabaseServer.Product;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MySqlTableTest extends DatabaseTableContract {
+  @Override
+  Product getProduct() {
+    return Product.MYSQL;
+  }
+
+  @Override
+  String formatReader(String user, String table) {
+    return "CREATE USER %1$s@localhost; GRANT SELECT ON %2$s TO %1$s@localhost"
+        .formatted(user, table);
+  }
+
+  @Override
+  String formatLockGrant(String user, String table) {
+    return "GRANT LOCK TABLES ON freight.* TO %1$s@localhost; GRANT %2$s ON *.* TO %1$s@localhost"
+        .formatted(
+            user, shards.product() == Product.MYSQL ? "REPLICATION CLIENT" : "SLAVE MONITOR");
+  }
+
+  @Test
+  void readsAReplicaOnlyWithOneSnapshotForEachShard() {
+    shards.createTable("replicated", 10, 3);
+    DatabaseServer replica = shards.getServer(2);
+    replica.execute(
+        shards.product() == Product.MYSQL
+            ? "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1'"
+            : "CHANGE MASTER TO MASTER_HOST = '127.0.0.1'");
+    try {
+      assertThatThrownBy(() -> createSnapshot("replicated", null))
+          .hasMessageContainingAll("replica", "--consistency per-shard");
+      assertWhole(createSnapshot("replicated", Consistency.PER_SHARD), 40);
+    } finally {
+      replica.execute("RESET REPLICA ALL");
+    }
+  }
+
+  @Test
+  void refusesAnEngineWithoutSnapshots() {
+    shards.execute("CREATE TABLE untransactional (id int) ENGINE = MyISAM");
+    assertThatThrownBy(() -> createSnapshot("untransactional", null))
+        .hasMessageContaining("MyISAM");
+  }
+
+  @Test
+  void refusesAUserWhoSeesOnlySomeColumns() {
+    shards.createTable("masked", 10, 3);
+    shards.execute(
+        "CREATE USER partial@localhost; GRANT SELECT (id) ON masked TO partial@localhost");
+    assertThatThrownBy(
+            () -> createSnapshot(List.of(shards.getServer(0).getUrl("partial")), "masked", null))
+        .hasMessageContaining("denied");
+  }
+}

@@ -1,0 +1,70 @@
+package dev.keymine.engine.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.storage.spi.DatabaseSource.Consistency;
+import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.testsupport.DatabaseServer;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PostgresTableTest extends DatabaseTableContract {
+  @Override
+  DatabaseServer.Product getProduct() {
+    return DatabaseServer.Product.POSTGRESQL;
+  }
+
+  @Override
+  String formatReader(String user, String table) {
+    return "CREATE USER %1$s; GRANT SELECT ON %2$s TO %1$s".formatted(user, table);
+  }
+
+  @Override
+  String formatLockGrant(String user, String table) {
+    return "GRANT UPDATE ON %2$s TO %1$s".formatted(user, table);
+  }
+
+  @Test
+  void readsAStandbyOnlyWithOneSnapshotForEachShard() throws IOException {
+    shards.createTable("replicated", 10, 3);
+    try (DatabaseServer standby = shards.getServer(0).startStandby()) {
+      List<String> urls = List.of(standby.getUrl(), shards.getServer(1).getUrl());
+      assertThatThrownBy(() -> createSnapshot(urls, "replicated", null))
+          .hasMessageContainingAll("standby", "--consistency per-shard");
+      assertWhole(createSnapshot(urls, "replicated", Consistency.PER_SHARD), 20);
+    }
+  }
+
+  @Test
+  void readsEveryPartitionWithTheParentsPrivileges() {
+    DatabaseServer server = shards.getServer(0);
+    server.execute(
+        """
+        CREATE TABLE parted (id int, note text) PARTITION BY RANGE (id);
+        CREATE TABLE parted_low PARTITION OF parted FOR VALUES FROM (0) TO (5000);
+        CREATE TABLE parted_high PARTITION OF parted DEFAULT;
+        INSERT INTO parted SELECT n, repeat('x', 1000) FROM generate_series(1, 30000) n;
+        """
+            + formatReader("parent_reader", "parted"));
+    Snapshot snapshot = createSnapshot(List.of(server.getUrl("parent_reader")), "parted", null);
+    assertThat(snapshot.shards()).hasSizeGreaterThan(1);
+    assertWhole(snapshot, 30_000);
+    assertThatThrownBy(() ->
+            createSnapshot(
+                List.of(server.getUrl(), server.getUrl() + "?table=parted_low"), "parted", null))
+        .hasMessageContaining("its rows are also those of");
+  }
+
+  @Test
+  void refusesATableWhosePolicyHidesRows() {
+    shards.createTable("secured", 10, 3);
+    shards.execute(
+        formatReader("tenant", "secured")
+            + "; ALTER TABLE secured ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON secured USING (zone = 1)");
+    assertThatThrownBy(
+            () -> createSnapshot(List.of(shards.getServer(0).getUrl("tenant")), "secured", null))
+        .hasMessageContaining("row-level security");
+  }
+}

@@ -1,0 +1,287 @@
+package dev.keymine.storage.database;
+
+import dev.keymine.storage.database.TableLayout.Column;
+import dev.keymine.storage.spi.DataType;
+import dev.keymine.storage.spi.DataType.Kind;
+import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.storage.spool.SpoolWriter;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+
+/**
+ * How a PostgreSQL column is selected, and converted from the binary form of COPY. Two values get
+ * the same representation exactly if GROUP BY has them in one group.
+ *
+ * @param expressions of the select list; two for {@link Encoding#KEYED_TEXT}
+ */
+@SuppressWarnings("ByteBufferBackingArray") // Each row wraps a whole array.
+record PostgresColumn(Column column, String expressions, Encoding encoding) {
+
+  private static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
+
+  /** PostgreSQL counts from 2000-01-01. */
+  private static final long EPOCH_DAY = 10_957;
+
+  private static final int DAYS_PER_MONTH = 30;
+  private static final int NUMERIC_NEGATIVE = 0x4000;
+  private static final int NUMERIC_NAN = 0xC000;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
+
+  /** In other encodings, different characters have the same conversion to UTF-8. */
+  private static final Pattern EXACT_ENCODINGS =
+      Pattern.compile("UTF8|SQL_ASCII|(LATIN|WIN|ISO_8859_|KOI8).*");
+
+  /** Resolves each domain to its base type. */
+  private static final String COLUMNS_QUERY =
+      """
+      WITH RECURSIVE attribute(number, name, collation_oid, type_oid, modifier) AS (
+        SELECT attnum, attname, attcollation, atttypid, atttypmod FROM pg_attribute
+        WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped
+        UNION ALL
+        SELECT number, name, collation_oid, typbasetype, typtypmod FROM attribute
+        JOIN pg_type ON oid = type_oid WHERE typtype = 'd')
+      SELECT name, format_type(type_oid, modifier) AS sql_type, modifier,
+        CASE WHEN typtype = 'e' THEN 'enum'
+          WHEN typnamespace = 'pg_catalog'::regnamespace THEN typname
+          WHEN typname = 'citext' AND EXISTS (SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+            WHERE objid = type_oid AND deptype = 'e' AND extname = 'citext') THEN 'citext'
+          ELSE '' END AS family,
+        (SELECT collname FROM pg_collation WHERE oid = collation_oid AND NOT collisdeterministic) AS inexact_collation,
+        ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = type_oid ORDER BY enumsortorder) AS members,
+        current_setting('server_encoding') AS encoding,
+        (SELECT coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale', datctype::text)
+          FROM pg_database d WHERE datname = current_database()) AS locale
+      FROM attribute JOIN pg_type ON oid = type_oid WHERE typtype <> 'd' ORDER BY number
+      """;
+
+  enum Encoding {
+    INTEGER,
+    FLOAT,
+    DOUBLE,
+    NUMERIC,
+    NUMERIC_TEXT,
+    DATE,
+    TIMESTAMP,
+    INTERVAL,
+    BYTES,
+    /** The text, and then its equality key. */
+    KEYED_TEXT
+  }
+
+  static List<PostgresColumn> readColumns(Connection connection, long tableOid)
+      throws SQLException {
+    return DatabaseShard.queryRows(
+        connection, COLUMNS_QUERY, PostgresColumn::describeColumn, tableOid);
+  }
+
+  private static PostgresColumn describeColumn(ResultSet row) throws SQLException {
+    String name = row.getString("name");
+    String sqlType = row.getString("sql_type");
+    Column text = Column.ofText(name, sqlType, null);
+    String family = row.getString("family");
+    if (row.getString("inexact_collation") != null) {
+      return selectAsText(
+          Column.ofUnsupported(
+              name, sqlType, "nondeterministic collation " + row.getString("inexact_collation")));
+    }
+    if (Set.of("text", "varchar", "name", "bpchar", "citext", "enum").contains(family)
+        && !EXACT_ENCODINGS.matcher(row.getString("encoding")).matches()) {
+      return selectAsText(
+          Column.ofUnsupported(name, sqlType, "encoding " + row.getString("encoding")));
+    }
+    return switch (family) {
+      case "bool" -> select(text, DataType.of(Kind.BOOLEAN), "%s", Encoding.INTEGER);
+      case "int2", "int4", "int8" -> select(text, DataType.INT64, "%s", Encoding.INTEGER);
+      case "oid" -> select(text, DataType.INT64, "%s::int8", Encoding.INTEGER);
+      case "float4" -> select(text, DataType.of(Kind.FLOAT), "%s", Encoding.FLOAT);
+      case "float8" -> select(text, DataType.DOUBLE, "%s", Encoding.DOUBLE);
+      case "numeric" -> selectNumeric(text, row.getInt("modifier"));
+      case "money" -> selectNumeric(text, -1);
+      case "date" -> select(text, DataType.of(Kind.DATE), "%s", Encoding.DATE);
+      case "time" -> select(text, DataType.ofMicroseconds(Kind.TIME), "%s", Encoding.INTEGER);
+      case "timestamp" ->
+          select(text, DataType.ofMicroseconds(Kind.TIMESTAMP), "%s", Encoding.TIMESTAMP);
+      case "timestamptz" ->
+          select(text, DataType.ofMicroseconds(Kind.TIMESTAMP_UTC), "%s", Encoding.TIMESTAMP);
+      case "interval" ->
+          select(text, DataType.ofMicroseconds(Kind.DURATION), "%s", Encoding.INTERVAL);
+      case "uuid" -> select(text, DataType.of(Kind.UUID), "%s", Encoding.BYTES);
+      case "bytea" -> select(text, DataType.of(Kind.BINARY), "%s", Encoding.BYTES);
+      // Each value has one text. The cast removes the padding of char(n), and keeps the zone of
+      // timetz.
+      case "text",
+          "varchar",
+          "name",
+          "bpchar",
+          "char",
+          "timetz",
+          "inet",
+          "cidr",
+          "macaddr",
+          "macaddr8",
+          "bit",
+          "varbit" ->
+          selectAsText(text);
+      case "enum" ->
+          selectAsText(
+              Column.ofEnum(name, sqlType, List.of((String[]) row.getArray("members").getArray())));
+      case "citext" ->
+          select(
+              Column.ofText(
+                  name,
+                  sqlType,
+                  TableSchema.COLLATION_PREFIX + "citext in " + row.getString("locale")),
+              DataType.TEXT,
+              "%1$s::text, lower(%1$s::text COLLATE \"default\")",
+              Encoding.KEYED_TEXT);
+      default -> selectAsText(Column.ofUnsupported(name, sqlType, "type " + sqlType));
+    };
+  }
+
+  /** Without a fixed scale, a number is its text without trailing zeros. */
+  private static PostgresColumn selectNumeric(Column text, int modifier) {
+    int precision = (modifier - Integer.BYTES) >> 16;
+    // A negative scale has a high bit, and so exceeds the precision.
+    int scale = (modifier - Integer.BYTES) & 0xffff;
+    if (modifier < 0 || scale > precision) {
+      return select(
+          Column.ofText(text.name(), text.sqlType(), "decimal"),
+          DataType.TEXT,
+          "trim_scale(%s::numeric)::text",
+          Encoding.BYTES);
+    }
+    DataType type = new DataType(Kind.DECIMAL, precision, scale);
+    return type.isFixedWidth()
+        ? select(text, type, "%s", Encoding.NUMERIC)
+        : select(text, type, "%s::text", Encoding.NUMERIC_TEXT);
+  }
+
+  private static PostgresColumn selectAsText(Column column) {
+    return select(column, DataType.TEXT, "%s::text", Encoding.BYTES);
+  }
+
+  private static PostgresColumn select(
+      Column column, DataType type, String template, Encoding encoding) {
+    return new PostgresColumn(
+        column.withType(type),
+        String.format(template, PostgresShard.quoteIdentifier(column.name())),
+        encoding);
+  }
+
+  /** Moves the next value of {@code row} to the column {@code index} of {@code writer}. */
+  void copyValue(ByteBuffer row, int index, SpoolWriter writer) {
+    int length = row.getInt();
+    int start = row.position();
+    if (length < 0) {
+      writer.addNull(index);
+    } else {
+      row.position(start + length);
+      convertValue(row, start, length, index, writer);
+    }
+    if (encoding == Encoding.KEYED_TEXT && (length = row.getInt()) >= 0) {
+      writer.addEqualityKey(index, row.array(), row.position(), length);
+      row.position(row.position() + length);
+    }
+  }
+
+  private void convertValue(ByteBuffer row, int start, int length, int index, SpoolWriter writer) {
+    switch (encoding) {
+      case INTEGER ->
+          writer.addLong(
+              index,
+              switch (length) {
+                case Long.BYTES -> row.getLong(start);
+                case Integer.BYTES -> row.getInt(start);
+                case Short.BYTES -> row.getShort(start);
+                default -> row.get(start);
+              });
+      case FLOAT -> writer.addLong(index, SpoolWriter.convertFloat(row.getFloat(start)));
+      case DOUBLE -> writer.addLong(index, SpoolWriter.convertDouble(row.getDouble(start)));
+      case NUMERIC -> convertNumeric(row, start, index, writer);
+      case NUMERIC_TEXT -> {
+        String text = new String(row.array(), start, length, StandardCharsets.US_ASCII);
+        if (text.equals("NaN")) {
+          writer.addSpecialValue(index, text);
+        } else {
+          writer.addDecimal(index, new BigDecimal(text), column.type());
+        }
+      }
+      case DATE -> {
+        int days = row.getInt(start);
+        if (days == Integer.MAX_VALUE || days == Integer.MIN_VALUE) {
+          writer.addSpecialValue(index, formatInfinity(days));
+        } else {
+          writer.addLong(index, days + EPOCH_DAY);
+        }
+      }
+      case TIMESTAMP -> convertTimestamp(row.getLong(start), index, writer);
+      case INTERVAL -> convertInterval(row, start, index, writer);
+      case BYTES, KEYED_TEXT -> writer.addBytes(index, row.array(), start, length);
+    }
+  }
+
+  /** The digits have the base 10,000, and the weight is the exponent of the first. */
+  private void convertNumeric(ByteBuffer row, int start, int index, SpoolWriter writer) {
+    int digitCount = row.getShort(start);
+    int exponent = 4 * row.getShort(start + 2) + column.type().scale();
+    int sign = Short.toUnsignedInt(row.getShort(start + 4));
+    if (sign == NUMERIC_NAN) {
+      writer.addSpecialValue(index, "NaN");
+      return;
+    }
+    long unscaled = 0;
+    for (int i = 0; i < digitCount; i++, exponent -= 4) {
+      long digit = row.getShort(start + 8 + 2 * i);
+      unscaled +=
+          exponent >= 0 ? digit * POWERS_OF_TEN[exponent] : digit / POWERS_OF_TEN[-exponent];
+    }
+    writer.addLong(index, sign == NUMERIC_NEGATIVE ? -unscaled : unscaled);
+  }
+
+  private static void convertTimestamp(long microseconds, int index, SpoolWriter writer) {
+    long epochMicroseconds = EPOCH_DAY * MICROSECONDS_PER_DAY;
+    if (microseconds == Long.MAX_VALUE || microseconds == Long.MIN_VALUE) {
+      writer.addSpecialValue(index, formatInfinity(microseconds));
+    } else if (microseconds > Long.MAX_VALUE - epochMicroseconds) {
+      writer.addSpecialValue(
+          index,
+          LocalDate.ofEpochDay(EPOCH_DAY)
+              .atStartOfDay()
+              .plus(microseconds, ChronoUnit.MICROS)
+              .toString());
+    } else {
+      writer.addLong(index, microseconds + epochMicroseconds);
+    }
+  }
+
+  /** Intervals are compared with months of 30 days, and days of 24 hours. */
+  private static void convertInterval(ByteBuffer row, int start, int index, SpoolWriter writer) {
+    int months = row.getInt(start + Long.BYTES + Integer.BYTES);
+    BigInteger microseconds =
+        BigInteger.valueOf((long) months * DAYS_PER_MONTH + row.getInt(start + Long.BYTES))
+            .multiply(BigInteger.valueOf(MICROSECONDS_PER_DAY))
+            .add(BigInteger.valueOf(row.getLong(start)));
+    if (microseconds.bitLength() < Long.SIZE) {
+      writer.addLong(index, microseconds.longValue());
+    } else {
+      writer.addSpecialValue(
+          index, new BigDecimal(microseconds, DataType.MICROSECOND_SCALE).toPlainString() + " s");
+    }
+  }
+
+  private static String formatInfinity(long sign) {
+    return sign > 0 ? "infinity" : "-infinity";
+  }
+}

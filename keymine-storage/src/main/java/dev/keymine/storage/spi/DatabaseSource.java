@@ -1,0 +1,60 @@
+package dev.keymine.storage.spi;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a snapshot was read from a database.
+ *
+ * @param spoolId with a dot and the index of a snapshot's shard, the id of that shard's spool
+ * @param primaryKey the columns of the primary key, or none unless all shards have the same
+ * @param columns by schema index
+ */
+public record DatabaseSource(
+    String spoolId,
+    Consistency consistency,
+    List<Position> positions,
+    List<String> primaryKey,
+    List<ColumnForm> columns) {
+
+  /** What the rows of different shards have in common. */
+  public enum Consistency {
+    /** They are of one point in time. */
+    GLOBAL,
+    /** Each shard has its own point in time. */
+    PER_SHARD
+  }
+
+  /**
+   * The state of one database shard that was read.
+   *
+   * @param shard a {@link DatabaseUrl} without the user
+   * @param tableName quoted, and with its schema
+   * @param logPosition null if the server has no log, or does not show it to the user
+   */
+  public record Position(String shard, String tableName, @Nullable String logPosition) {}
+
+  /**
+   * How a spooled value is compared with the one in the database.
+   *
+   * @param kind of the values other than special ones
+   */
+  public record ColumnForm(DataType.Kind kind, Match match) {}
+
+  /** What shows that a value is unchanged. */
+  public enum Match {
+    /** The type's equality. */
+    VALUE,
+    /** That and the text, since the collation ignores some differences. */
+    VALUE_AND_TEXT,
+    /** The text, since the type may have no equality. */
+    TEXT,
+    /** The hexadecimal digits of the bytes. */
+    HEX
+  }
+
+  /** Returns the id of the spool of the snapshot's shard with {@code shardIndex}. */
+  public static String formatSpoolId(String spoolId, int shardIndex) {
+    return spoolId + "." + shardIndex;
+  }
+}

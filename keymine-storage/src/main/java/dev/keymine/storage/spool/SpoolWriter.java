@@ -1,0 +1,187 @@
+package dev.keymine.storage.spool;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.spi.DataType;
+import io.airlift.compress.v3.lz4.Lz4JavaCompressor;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
+
+/**
+ * Writes a spool: {@link #MAGIC}, and then frames of a size, a CRC-32C and the content. The first
+ * frame has the column count and each type's name, and the last is empty. Each other is a block:
+ * its row count, and two {@link SpoolVector}s for each column. The first has the values. The second
+ * is empty, or has the equality keys of a text column, or the special values of any other.
+ *
+ * <p>A row is one value for each column, and then {@link #finishRow}.
+ */
+public final class SpoolWriter {
+  /** Includes the format version. */
+  static final int MAGIC = 0x4b4d5301;
+
+  private static final int MAX_BLOCK_ROW_COUNT = 32_768;
+  private static final int MAX_BLOCK_BYTES = 2 << 20;
+  private static final int MAX_ROW_BYTES = 64 << 20;
+
+  private final OutputStream output;
+  private final SpoolVector[] values;
+  private final SpoolVector[] annotations;
+  private final Set<Integer> specialColumnIndexes = new TreeSet<>();
+  private final Checksum checksum = new Checksum();
+  private final Lz4JavaCompressor compressor = new Lz4JavaCompressor();
+  private final ByteArrayOutputStream frame = new ByteArrayOutputStream();
+  private final DataOutputStream frameOutput = new DataOutputStream(frame);
+  private long rowCount;
+  private int blockRowCount;
+  private long blockBytes;
+
+  /** What a finished spool has. */
+  public record Summary(long rowCount, String checksum, Set<Integer> specialColumnIndexes) {}
+
+  public SpoolWriter(OutputStream output, List<DataType> types) throws IOException {
+    this.output = output;
+    values =
+        types.stream()
+            .map(type -> new SpoolVector(type.isFixedWidth()))
+            .toArray(SpoolVector[]::new);
+    annotations = types.stream().map(_ -> new SpoolVector(false)).toArray(SpoolVector[]::new);
+    writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(MAGIC).array());
+    frameOutput.writeInt(types.size());
+    for (DataType type : types) {
+      frameOutput.writeUTF(type.toString());
+    }
+    writeFrame();
+  }
+
+  public void addNull(int columnIndex) {
+    values[columnIndex].addNull();
+  }
+
+  /** Adds a fixed-width value in the representation of {@link ColumnValues}. */
+  public void addLong(int columnIndex, long value) {
+    values[columnIndex].addLong(value);
+  }
+
+  /** Makes -0.0 positive, and maps all NaNs to one. */
+  public static long convertFloat(float value) {
+    return Float.floatToIntBits(value + 0.0f);
+  }
+
+  /** Like {@link #convertFloat}. */
+  public static long convertDouble(double value) {
+    return Double.doubleToLongBits(value + 0.0);
+  }
+
+  public void addDecimal(int columnIndex, BigDecimal value, DataType type) {
+    BigInteger unscaled = value.setScale(type.scale(), RoundingMode.UNNECESSARY).unscaledValue();
+    if (type.isFixedWidth()) {
+      addLong(columnIndex, unscaled.longValueExact());
+    } else {
+      byte[] bytes = unscaled.toByteArray();
+      addBytes(columnIndex, bytes, 0, bytes.length);
+    }
+  }
+
+  public void addBytes(int columnIndex, byte[] source, int start, int length) {
+    countBytes(length);
+    values[columnIndex].addBytes(source, start, length);
+  }
+
+  /** Adds the bytes by which this row's text is compared. Every text of the column needs them. */
+  public void addEqualityKey(int columnIndex, byte[] source, int start, int length) {
+    countBytes(length);
+    annotations[columnIndex].padWithNulls(blockRowCount);
+    annotations[columnIndex].addBytes(source, start, length);
+  }
+
+  /**
+   * Adds a value that the column's type lacks, such as NaN. The column must then be read as text.
+   */
+  public void addSpecialValue(int columnIndex, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    addNull(columnIndex);
+    addEqualityKey(columnIndex, bytes, 0, bytes.length);
+    specialColumnIndexes.add(columnIndex);
+  }
+
+  public void finishRow() throws IOException {
+    blockBytes += (long) values.length * Long.BYTES;
+    if (++blockRowCount == MAX_BLOCK_ROW_COUNT || blockBytes >= MAX_BLOCK_BYTES) {
+      writeBlock();
+    }
+  }
+
+  /** Leaves the output open. */
+  public Summary finishSpool() throws IOException {
+    if (blockRowCount > 0) {
+      writeBlock();
+    }
+    writeFrame();
+    return new Summary(rowCount, checksum.formatValue(), specialColumnIndexes);
+  }
+
+  private void countBytes(int length) {
+    blockBytes += length;
+    if (blockBytes > MAX_BLOCK_BYTES + MAX_ROW_BYTES) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED, "A row exceeds the limit of " + (MAX_ROW_BYTES >> 20) + " MiB");
+    }
+  }
+
+  /** A fast server never blocks the virtual thread, whose carrier the heartbeats share. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  private void writeBlock() throws IOException {
+    frameOutput.writeInt(blockRowCount);
+    for (int i = 0; i < values.length; i++) {
+      if (values[i].getRowCount() != blockRowCount) {
+        throw new IllegalStateException(
+            "columnIndex=%d has %d values for %d rows"
+                .formatted(i, values[i].getRowCount(), blockRowCount));
+      }
+      values[i].moveTo(frameOutput, compressor);
+      annotations[i].padWithNulls(annotations[i].getRowCount() == 0 ? 0 : blockRowCount);
+      annotations[i].moveTo(frameOutput, compressor);
+    }
+    writeFrame();
+    rowCount += blockRowCount;
+    blockRowCount = 0;
+    blockBytes = 0;
+    Futures.throwIfInterrupted();
+    Thread.yield();
+  }
+
+  private void writeFrame() throws IOException {
+    byte[] content = frame.toByteArray();
+    frame.reset();
+    writeBytes(
+        ByteBuffer.allocate(2 * Integer.BYTES)
+            .putInt(content.length)
+            .putInt(computeCrc(content))
+            .array());
+    writeBytes(content);
+  }
+
+  static int computeCrc(byte[] content) {
+    CRC32C crc = new CRC32C();
+    crc.update(content);
+    return (int) crc.getValue();
+  }
+
+  private void writeBytes(byte[] bytes) throws IOException {
+    checksum.addBytes(bytes, 0, bytes.length);
+    output.write(bytes);
+  }
+}
