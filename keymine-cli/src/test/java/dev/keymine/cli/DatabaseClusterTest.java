@@ -31,14 +31,18 @@ import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Database shards on three coordinator and four worker processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DatabaseClusterTest {
   private static final String PASSWORD = "Tr0ub4dor-and-3";
   private static final int ROW_COUNT = 40_000;
@@ -269,6 +273,39 @@ class DatabaseClusterTest {
                 .count()
             >= 3);
     fixture.killNode(holderIds.getLast());
+    assertWhole(name);
+  }
+
+  @Test
+  void handsOverTheOnlyCopyOfASpoolBeforeItsWorkerExits() {
+    String name = createPostgresSnapshot();
+    List<String> holderIds = listHolders(name).getFirst();
+    Path spool = getSpoolPath(name, 0);
+    holderIds.subList(1, 3).forEach(fixture::killNode);
+    ProcessHandle holder = cluster.findProcess(holderIds.getFirst()).orElseThrow();
+    holder.destroy();
+    holder.onExit().join();
+    assertThat(cluster.getWorkerIds())
+        .filteredOn(id -> !holderIds.contains(id))
+        .singleElement()
+        .satisfies(id -> assertThat(getSpoolDirectory(id).resolve(spool)).exists());
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void findsTheSpoolsOfARestoredSnapshot() throws IOException {
+    String name = createPostgresSnapshot();
+    Path backup = directory.resolve("restored.zip");
+    fixture.runCommand("backup", "create", backup).assertSuccess();
+    cluster.stopNodes();
+    for (LocalCluster.Node node : cluster.listNodes()) {
+      if (!cluster.getWorkerIds().contains(node.id())) {
+        Files.move(node.stateDirectory(), directory.resolve(node.id() + "-lost"));
+        cluster.startNode(node.id());
+      }
+    }
+    fixture.runCommand("backup", "restore", backup).assertSuccess();
+    cluster.startNodes();
     assertWhole(name);
   }
 

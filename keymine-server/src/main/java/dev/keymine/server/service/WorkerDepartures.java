@@ -70,15 +70,21 @@ record WorkerDepartures(ClusterState state, WorkerDirectory directory, Transport
     }
     Map<String, List<String>> listings = new HashMap<>();
     for (SnapshotView view : state.listSnapshots()) {
-      Upload upload = view.upload();
-      // The manifest still lists a worker that has just returned with an empty disk.
-      if (upload != null
-          && listHolderIds(view.snapshot()).anyMatch(workerId::equals)
-          && listHolderIds(view.snapshot())
-              .filter(directory::isStaying)
-              .noneMatch(
-                  id -> listings.computeIfAbsent(id, this::listUploadIds).contains(upload.id()))) {
-        return "it has the only copy of upload " + upload.id();
+      List<Upload> uploads = view.listUploads();
+      for (int i = 0; i < uploads.size(); i++) {
+        String uploadId = uploads.get(i).id();
+        List<String> holderIds =
+            view.snapshot().shards().get(i).locations().stream()
+                .map(ShardLocation::workerId)
+                .toList();
+        // The manifest still lists a worker that has just returned with an empty disk.
+        if (holderIds.contains(workerId)
+            && holderIds.stream()
+                .filter(directory::isStaying)
+                .noneMatch(
+                    id -> listings.computeIfAbsent(id, this::listUploadIds).contains(uploadId))) {
+          return "it has the only copy of upload " + uploadId;
+        }
       }
     }
     return null;
