@@ -2,6 +2,7 @@ package dev.keymine.lattice;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.SequentialCompute;
+import dev.keymine.common.SpillableBytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -31,12 +32,13 @@ public record PackedSets(int wordCount, List<Block> blocks) {
    * @param data for each word of each set, 4 bits with the byte count of its XOR with the previous
    *     set; then those bytes; then padding
    */
-  public record Block(int size, ColumnSet first, ColumnSet last, ColumnSet union, byte[] data) {
+  public record Block(
+      int size, ColumnSet first, ColumnSet last, ColumnSet union, SpillableBytes data) {
     private static final VarHandle LONGS =
         MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** The heap of a block beside its data. */
-    private static final int HEADER_BYTES = 224;
+    public static final int HEADER_BYTES = 264;
 
     private static Block packSets(long[][] sets, int start, int end, byte[] buffer) {
       int offset = Math.ceilDiv(sets.length * (end - start), 2);
@@ -60,19 +62,20 @@ public record PackedSets(int wordCount, List<Block> blocks) {
           ColumnSet.read(sets, start),
           ColumnSet.read(sets, end - 1),
           new ColumnSet(union),
-          Arrays.copyOf(buffer, offset + Long.BYTES));
+          new SpillableBytes(Arrays.copyOf(buffer, offset + Long.BYTES)));
     }
 
     private void unpackSets(long[][] target, int start) {
+      byte[] bytes = data.readBytes();
       int offset = Math.ceilDiv(target.length * size, 2);
       int index = 0;
       for (int w = 0; w < target.length; w++) {
         long[] words = target[w];
         long word = first.words()[w];
         for (int i = start; i < start + size; i++, index++) {
-          int byteCount = (data[index >>> 1] >>> ((index & 1) << 2)) & 0xF;
+          int byteCount = (bytes[index >>> 1] >>> ((index & 1) << 2)) & 0xF;
           // Two shifts, because one of 64 bits would not shift.
-          word ^= (long) LONGS.get(data, offset) & ~(-1L << (4 * byteCount) << (4 * byteCount));
+          word ^= (long) LONGS.get(bytes, offset) & ~(-1L << (4 * byteCount) << (4 * byteCount));
           offset += byteCount;
           words[i] = word;
         }
@@ -129,13 +132,37 @@ public record PackedSets(int wordCount, List<Block> blocks) {
     return count;
   }
 
-  /** Returns the size on the heap. */
+  /** Returns the size on the heap if no block is spilled. */
   public long countBytes() {
     long bytes = 0;
     for (Block block : blocks) {
-      bytes += Block.HEADER_BYTES + block.data.length;
+      bytes += Block.HEADER_BYTES + block.data.getLength();
     }
     return bytes;
+  }
+
+  /** Returns the size on the heap if all blocks are spilled. */
+  public long countHeaderBytes() {
+    return (long) Block.HEADER_BYTES * blocks.size();
+  }
+
+  /** Returns the bytes that spilling all blocks would free. */
+  public long countResidentBytes() {
+    long bytes = 0;
+    for (Block block : blocks) {
+      bytes += block.data.isResident() ? block.data.getLength() : 0;
+    }
+    return bytes;
+  }
+
+  /** Returns resident blocks with the same sets, which are spilled independently of these. */
+  public PackedSets copyBlocks() {
+    List<Block> copies = new ArrayList<>();
+    for (Block block : blocks) {
+      SpillableBytes data = new SpillableBytes(block.data.readBytes());
+      copies.add(new Block(block.size, block.first, block.last, block.union, data));
+    }
+    return new PackedSets(wordCount, copies);
   }
 
   public PackedSets selectBlocks(Predicate<Block> predicate) {

@@ -98,6 +98,7 @@ record EngineScenario(
                 sampleRowCount == 32
                     ? 2
                     : sampleRowCount == 1 ? 16 : defaults.maxUnpackedSetCount())
+            .setMaxIndexedSetCount(witnessBudget == 2 ? 0 : defaults.maxIndexedSetCount())
             .setStragglerMargin( // A negative margin races the last task of every step.
                 sampleRowCount <= 8 ? Duration.ofDays(-1) : defaults.stragglerMargin())
             .build();

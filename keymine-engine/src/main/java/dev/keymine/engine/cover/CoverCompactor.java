@@ -48,14 +48,16 @@ public final class CoverCompactor {
 
   private final ClusterSession session;
   private final NegativeCover cover;
+  private final CoverBudget budget;
   private final int wordCount;
   private final AtomicInteger nextWorkerIndex = new AtomicInteger();
 
   /** By highest member, the end of the running compaction of its runs. */
   private final Map<Integer, CompletableFuture<Boolean>> compactionEnds = new ConcurrentHashMap<>();
 
-  public CoverCompactor(ClusterSession session, NegativeCover cover) {
+  public CoverCompactor(ClusterSession session, NegativeCover cover, CoverBudget budget) {
     this.session = session;
+    this.budget = budget;
     this.cover = cover;
     wordCount = cover.getRhs().words().length;
   }
@@ -149,12 +151,18 @@ public final class CoverCompactor {
   private void compactRuns(
       List<Run> runs, long rangeSize, List<String> workerIds, Semaphore permits) {
     PackedSets sets = NegativeCover.concatenateRuns(wordCount, runs);
+    long coverBytes = cover.getContents().getPackedSets().countBytes();
     long startNanos = System.nanoTime();
     List<PackedSets> parts =
         Futures.mapConcurrently(
             CompactSets.splitRanges(session.tag, sets, cover.getRhs(), rangeSize),
             workerIds.size(),
-            request -> Futures.callWithPermits(permits, 1, () -> compactRange(request, workerIds)));
+            request -> {
+              PackedSets part =
+                  Futures.callWithPermits(permits, 1, () -> compactRange(request, workerIds));
+              budget.spillIfLarge(part, coverBytes);
+              return part;
+            });
     cover.replaceRuns(runs, parts);
     session.statistics.addCount("compacted_ranges", parts.size());
     session.log.logDetail(() ->

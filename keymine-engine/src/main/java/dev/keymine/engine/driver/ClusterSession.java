@@ -7,6 +7,7 @@ import dev.keymine.engine.cluster.WorkerClient;
 import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.runtime.ReadUsage;
+import dev.keymine.engine.runtime.SetSpool;
 import dev.keymine.engine.runtime.WorkerContext;
 
 /**
@@ -28,6 +29,9 @@ public final class ClusterSession extends JobContext {
   public final AttemptRunner attempts;
   public final StageRunner stages;
 
+  /** Is closed when the driver ends. */
+  public final SetSpool spool;
+
   private final boolean waitsForShards;
 
   /** {@code waitsForShards} is {@link JobKind#waitsForShards}. */
@@ -35,6 +39,7 @@ public final class ClusterSession extends JobContext {
     super(job, job.snapshot);
     this.context = context;
     this.waitsForShards = waitsForShards;
+    spool = new SetSpool(context.disk());
     workers =
         new WorkerRegistry(
             new WorkerCapacity(driverId, engineConfig.threadCount(), engineConfig.memoryBytes()),
@@ -60,6 +65,7 @@ public final class ClusterSession extends JobContext {
     super(parent, files.union);
     context = parent.context;
     waitsForShards = parent.waitsForShards;
+    spool = parent.spool;
     workers = parent.workers;
     client = parent.client;
     leases = parent.leases;

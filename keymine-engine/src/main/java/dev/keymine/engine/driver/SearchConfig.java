@@ -22,6 +22,8 @@ import java.util.function.LongSupplier;
  * @param shortJobWorkPerThread a search of more work for each thread also searches bounded passes
  *     of low levels
  * @param maxUnpackedSetCount a cover with more agree sets packs them, and workers compact them
+ * @param maxIndexedSetCount a cover with more agree sets is enumerated without an index, as is one
+ *     whose index does not fit the pool
  * @param stragglerMargin how much longer than three median tasks a task may take before it is raced
  * @param forcesNewRowChecks whether old rows are skipped and filtered whatever that costs; for
  *     tests
@@ -44,6 +46,7 @@ public record SearchConfig(
     Duration checkpointInterval,
     long shortJobWorkPerThread,
     int maxUnpackedSetCount,
+    long maxIndexedSetCount,
     Duration stragglerMargin,
     boolean forcesNewRowChecks,
     int baselinePageSetCount,
@@ -103,6 +106,7 @@ public record SearchConfig(
     private long shortJobWorkPerThread = 1_000_000_000L;
 
     private int maxUnpackedSetCount = 1 << 19;
+    private long maxIndexedSetCount = 1 << 30;
     private Duration stragglerMargin = Duration.ofSeconds(3);
 
     private boolean forcesNewRowChecks;
@@ -186,6 +190,11 @@ public record SearchConfig(
       return this;
     }
 
+    public Builder setMaxIndexedSetCount(long maxIndexedSetCount) {
+      this.maxIndexedSetCount = maxIndexedSetCount;
+      return this;
+    }
+
     public Builder setStragglerMargin(Duration stragglerMargin) {
       this.stragglerMargin = stragglerMargin;
       return this;
@@ -223,6 +232,7 @@ public record SearchConfig(
           checkpointInterval,
           shortJobWorkPerThread,
           maxUnpackedSetCount,
+          maxIndexedSetCount,
           stragglerMargin,
           forcesNewRowChecks,
           baselinePageSetCount,

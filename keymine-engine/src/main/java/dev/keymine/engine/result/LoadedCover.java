@@ -3,18 +3,15 @@ package dev.keymine.engine.result;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.result.ResultRequests.CoverHeader;
 import dev.keymine.engine.result.ResultRequests.EnumerateRegion;
 import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.PackedSets;
 import dev.keymine.lattice.enumeration.ResultEnumerator;
 import dev.keymine.report.model.BlockEncoder;
-import java.util.Arrays;
 
 /** A finished cover on one worker, which enumerates regions of it. Thread-safe. */
 final class LoadedCover implements JobRegistry.Resource {
@@ -44,15 +41,14 @@ final class LoadedCover implements JobRegistry.Resource {
 
   private final WorkerContext context;
   private final CoverHeader header;
-  private final NegativeCover cover;
+  private final CoverSets sets;
   private final BlockEncoder encoder;
   private final Runnable releaseAction;
 
-  LoadedCover(
-      WorkerContext context, CoverHeader header, NegativeCover cover, Runnable releaseAction) {
+  LoadedCover(WorkerContext context, CoverHeader header, CoverSets sets, Runnable releaseAction) {
     this.context = context;
     this.header = header;
-    this.cover = cover;
+    this.sets = sets;
     this.releaseAction = releaseAction;
     encoder = new BlockEncoder(header.columnClasses(), header.keysOnly());
   }
@@ -62,9 +58,24 @@ final class LoadedCover implements JobRegistry.Resource {
     return "result cover " + coverId;
   }
 
-  static long estimateBytes(long setCount, int wordCount, long poolBytes) {
+  /** Returns the memory of an indexed cover. */
+  static long estimateIndexedBytes(long setCount, int wordCount, long poolBytes) {
     long rootSetCount = Math.min(setCount, 4L * computeRootLimit(wordCount, poolBytes));
     return wordCount * (BYTES_PER_SET_WORD * setCount + BYTES_PER_ROOT_WORD * rootSetCount);
+  }
+
+  /** Returns the memory of a streamed cover whose blocks are on disk. */
+  static long estimateStreamedBytes(long setCount, int blockCount, int wordCount, long poolBytes) {
+    long heldSetCount = Math.min(setCount, 4L * computeRootLimit(wordCount, poolBytes));
+    return estimateIndexedBytes(heldSetCount, wordCount, poolBytes)
+        + (long) PackedSets.Block.HEADER_BYTES * blockCount;
+  }
+
+  static long estimateBytes(CoverHeader header, long poolBytes) {
+    int wordCount = header.rhs().words().length;
+    return header.isStreamed()
+        ? estimateStreamedBytes(header.setCount(), header.blockCount(), wordCount, poolBytes)
+        : estimateIndexedBytes(header.setCount(), wordCount, poolBytes);
   }
 
   private static int computeRootLimit(int wordCount, long poolBytes) {
@@ -93,10 +104,8 @@ final class LoadedCover implements JobRegistry.Resource {
     }
   }
 
-  PackedSets packSets(int start, int end) {
-    long[][] sets = cover.getSets().getWords().clone();
-    Arrays.setAll(sets, w -> Arrays.copyOfRange(sets[w], start, end));
-    return PackedSets.packSets(sets, new SequentialCompute());
+  PackedSets readSets(int start, int end) {
+    return sets.readSets(start, end);
   }
 
   EnumerateRegion.Reply enumerateRegion(EnumerateRegion request) {
@@ -108,11 +117,12 @@ final class LoadedCover implements JobRegistry.Resource {
     int rootLimit = computeRootLimit(header.rhs().words().length, context.config().memoryBytes());
     try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
       ResultEnumerator.RegionItems items =
-          new ResultEnumerator(cover, rootLimit, compute)
-              .enumerateRegion(
-                  request.region(),
-                  itemCount -> reserveItems(memory, Math.min(itemCount, request.maxItemCount())),
-                  request.shared() ? sharedWork : Long.MAX_VALUE);
+          sets.enumerateRegion(
+              request.region(),
+              rootLimit,
+              itemCount -> reserveItems(memory, Math.min(itemCount, request.maxItemCount())),
+              request.shared() ? sharedWork : Long.MAX_VALUE,
+              compute);
       return new EnumerateRegion.Reply(
           encoder.encodeItems(items.blocks(), compute), items.remainingRegions());
     }

@@ -14,7 +14,6 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.Region;
-import dev.keymine.lattice.SetMatrix;
 import dev.keymine.report.model.EncodedItems;
 import java.time.Duration;
 import java.util.List;
@@ -67,23 +66,20 @@ public final class ResultBuilder {
   private ResultBuilder(
       ClusterSession session,
       NegativeCover cover,
-      List<int[]> columnClasses,
+      CoverHeader header,
       EnumerationOutput output,
       long maxItemCount) {
     this.session = session;
     this.output = output;
     this.maxItemCount = maxItemCount;
     driverId = session.driverId;
-    boolean keysOnly = session.options.keysOnly();
-    SetMatrix matrix = cover.getMatrix(session.compute);
-    NegativeCover reported =
-        new NegativeCover(
-            keysOnly ? cover.getRhs().retainBelow(ItemBlock.KEY_BIT + 1) : cover.getRhs(), matrix);
-    int setCount = matrix.getSets()[0].length;
-    header =
-        new CoverHeader(
-            session.createTaskId(), setCount, reported.getRhs(), columnClasses, keysOnly);
-    localCover = new LoadedCover(session.context, header, reported, () -> {});
+    this.header = header;
+    CoverSets sets =
+        header.isStreamed()
+            ? new CoverSets.Streamed(cover.getContents().getPackedSets(), header.rhs())
+            : new CoverSets.Indexed(
+                new NegativeCover(header.rhs(), cover.getMatrix(session.compute)));
+    localCover = new LoadedCover(session.context, header, sets, () -> {});
     idleSourceIds.add(driverId);
     shared = session.workers.listReachableIds().size() > 1;
   }
@@ -108,8 +104,10 @@ public final class ResultBuilder {
     long itemCount =
         Math.clamp(countRegionWords(session) / empty.words().length, 1, maxRegionItemCount);
     try (MemoryAccount memory = new MemoryAccount(session.context.getMemory(session.tag))) {
-      reserveCover(session, cover, memory);
-      ResultBuilder builder = new ResultBuilder(session, cover, columnClasses, output, itemCount);
+      CoverHeader header = createHeader(session, cover, columnClasses);
+      reserveCover(session, header, memory);
+      session.statistics.addCount("streamed_enumerations", header.isStreamed() ? 1 : 0);
+      ResultBuilder builder = new ResultBuilder(session, cover, header, output, itemCount);
       return session.statistics.measureTime(
           "result_microseconds",
           () -> builder.enumerateAll(new Region(empty, columns, output.getMaxLevel())));
@@ -119,11 +117,28 @@ public final class ResultBuilder {
     }
   }
 
+  private static CoverHeader createHeader(
+      ClusterSession session, NegativeCover cover, List<int[]> columnClasses) {
+    boolean isStreamed =
+        cover.countSets() > session.config.maxIndexedSetCount()
+            || !fitsIndex(cover, session.engineConfig.memoryBytes());
+    if (isStreamed) {
+      cover.packList(session.compute);
+    }
+    boolean keysOnly = session.options.keysOnly();
+    return new CoverHeader(
+        session.createTaskId(),
+        cover.countSets(),
+        isStreamed ? cover.getContents().getPackedSets().blocks().size() : 0,
+        keysOnly ? cover.getRhs().retainBelow(ItemBlock.KEY_BIT + 1) : cover.getRhs(),
+        columnClasses,
+        keysOnly);
+  }
+
   private static void reserveCover(
-      ClusterSession session, NegativeCover cover, MemoryAccount memory) {
+      ClusterSession session, CoverHeader header, MemoryAccount memory) {
     long poolBytes = session.engineConfig.memoryBytes();
-    long bytes =
-        LoadedCover.estimateBytes(cover.countSets(), cover.getRhs().words().length, poolBytes);
+    long bytes = LoadedCover.estimateBytes(header, poolBytes);
     if (!LoadedCover.tryReserve(memory, bytes) && bytes > poolBytes * UNRESERVED_POOL_SHARE) {
       session.attempts.retryWithoutShards(
           () -> memory.reserve(Math.min(bytes, (long) (poolBytes * MAX_COVER_POOL_SHARE))));
@@ -132,7 +147,16 @@ public final class ResultBuilder {
 
   /** Returns whether a worker with a pool of {@code poolBytes} can enumerate {@code cover}. */
   public static boolean fitsPool(NegativeCover cover, long poolBytes) {
-    return LoadedCover.estimateBytes(cover.countSets(), cover.getRhs().words().length, poolBytes)
+    int blockCount = cover.getContents().getPackedSets().blocks().size();
+    int wordCount = cover.getRhs().words().length;
+    return fitsIndex(cover, poolBytes)
+        || LoadedCover.estimateStreamedBytes(cover.countSets(), blockCount, wordCount, poolBytes)
+            <= poolBytes * MAX_COVER_POOL_SHARE;
+  }
+
+  private static boolean fitsIndex(NegativeCover cover, long poolBytes) {
+    int wordCount = cover.getRhs().words().length;
+    return LoadedCover.estimateIndexedBytes(cover.countSets(), wordCount, poolBytes)
         <= poolBytes * MAX_COVER_POOL_SHARE;
   }
 

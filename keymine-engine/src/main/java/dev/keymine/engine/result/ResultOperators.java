@@ -11,15 +11,24 @@ import dev.keymine.engine.result.ResultRequests.FetchSets;
 import dev.keymine.engine.result.ResultRequests.LoadCover;
 import dev.keymine.engine.result.ResultRequests.ReleaseCover;
 import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.engine.runtime.SetSpool;
 import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.PackedSets;
 import dev.keymine.lattice.SetMatrix;
 import dev.keymine.rpc.RequestRouter;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** A worker's handlers of the {@link ResultRequests}. */
 public final class ResultOperators {
   private static final int WORDS_PER_FETCH = 1 << 17;
+
+  /** About 3 MB, which become one scratch file. */
+  private static final int BLOCK_WORDS_PER_FETCH = 512;
+
   private static final int FETCH_CONCURRENCY = 4;
 
   private final WorkerContext context;
@@ -40,16 +49,19 @@ public final class ResultOperators {
     // A copy from before a lost reply would take the memory of the new one.
     releaseCover(new ReleaseCover(request.tag(), header.coverId()));
     MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()));
-    memory.reserve(
-        LoadedCover.estimateBytes(
-            header.setCount(), header.rhs().words().length, context.config().memoryBytes()));
+    memory.reserve(LoadedCover.estimateBytes(header, context.config().memoryBytes()));
+    SetSpool spool = new SetSpool(context.disk());
+    Runnable release =
+        () -> {
+          memory.close();
+          spool.close();
+        };
     try {
-      SetMatrix matrix = new SetMatrix(fetchSets(request), context.getCompute(request.tag()));
-      NegativeCover cover = new NegativeCover(header.rhs(), matrix);
-      new LoadedCover(context, header, cover, memory::close).register(request.tag());
+      CoverSets sets = header.isStreamed() ? fetchBlocks(request, spool) : fetchIndex(request);
+      new LoadedCover(context, header, sets, release).register(request.tag());
       return new LoadCover.Reply(true);
     } catch (RuntimeException | Error e) {
-      memory.close();
+      release.run();
       // The driver would take UNAVAILABLE for a failure of this worker, and not of the source.
       if (e instanceof KeymineException failure && FailureClassifier.isWorkerFault(failure)) {
         return new LoadCover.Reply(false);
@@ -58,32 +70,56 @@ public final class ResultOperators {
     }
   }
 
-  private long[][] fetchSets(LoadCover request) {
-    int setCount = request.header().setCount();
-    long[][] sets = new long[request.header().rhs().words().length][setCount];
-    int step = WORDS_PER_FETCH / sets.length;
-    Futures.runForEach(
-        Stream.iterate(0, start -> start < setCount, start -> start + step).toList(),
+  private CoverSets fetchIndex(LoadCover request) {
+    ColumnSet rhs = request.header().rhs();
+    long[][] sets = new long[rhs.words().length][Math.toIntExact(request.header().setCount())];
+    var _ =
+        fetchRanges(
+            request,
+            sets[0].length,
+            WORDS_PER_FETCH / sets.length,
+            (start, range) -> {
+              long[][] part = range.unpackSets(new SequentialCompute());
+              for (int w = 0; w < sets.length; w++) {
+                System.arraycopy(part[w], 0, sets[w], start, part[w].length);
+              }
+              return start;
+            });
+    SetMatrix matrix = new SetMatrix(sets, context.getCompute(request.tag()));
+    return new CoverSets.Indexed(new NegativeCover(rhs, matrix));
+  }
+
+  private CoverSets fetchBlocks(LoadCover request, SetSpool spool) {
+    int wordCount = request.header().rhs().words().length;
+    List<PackedSets> ranges =
+        fetchRanges(
+            request,
+            request.header().blockCount(),
+            Math.ceilDiv(BLOCK_WORDS_PER_FETCH, wordCount),
+            (_, range) -> {
+              spool.spillSets(range);
+              return range;
+            });
+    return new CoverSets.Streamed(
+        PackedSets.concatenate(wordCount, ranges), request.header().rhs());
+  }
+
+  /** Applies {@code receive} to the start and the sets of each range of {@code step} elements. */
+  private <R> List<R> fetchRanges(
+      LoadCover request, int elementCount, int step, BiFunction<Integer, PackedSets, R> receive) {
+    return Futures.mapConcurrently(
+        Stream.iterate(0, start -> start < elementCount, start -> start + step).toList(),
         FETCH_CONCURRENCY,
         start -> {
-          int end = Math.min(setCount, start + step);
+          int end = Math.min(elementCount, start + step);
           FetchSets fetch = new FetchSets(request.tag(), request.header().coverId(), start, end);
-          long[][] part =
-              context
-                  .transport()
-                  .call(request.sourceId(), fetch)
-                  .sets()
-                  .unpackSets(new SequentialCompute());
-          for (int w = 0; w < sets.length; w++) {
-            System.arraycopy(part[w], 0, sets[w], start, end - start);
-          }
+          return receive.apply(start, context.transport().call(request.sourceId(), fetch).sets());
         });
-    return sets;
   }
 
   private FetchSets.Reply readSets(FetchSets request) {
     return new FetchSets.Reply(
-        getCover(request.tag(), request.coverId()).packSets(request.start(), request.end()));
+        getCover(request.tag(), request.coverId()).readSets(request.start(), request.end()));
   }
 
   private EnumerateRegion.Reply enumerateRegion(EnumerateRegion request) {

@@ -17,10 +17,21 @@ public final class ResultRequests {
   /**
    * A cover without its sets.
    *
+   * @param blockCount the number of packed blocks if the workers stream the cover, or 0 if they
+   *     index it
    * @param columnClasses as in {@code ProfileResult}
    */
   public record CoverHeader(
-      long coverId, int setCount, ColumnSet rhs, List<int[]> columnClasses, boolean keysOnly) {}
+      long coverId,
+      long setCount,
+      int blockCount,
+      ColumnSet rhs,
+      List<int[]> columnClasses,
+      boolean keysOnly) {
+    boolean isStreamed() {
+      return blockCount > 0;
+    }
+  }
 
   /** Makes a worker copy a cover from the worker {@code sourceId}. */
   public record LoadCover(JobTag tag, CoverHeader header, String sourceId)
@@ -29,10 +40,12 @@ public final class ResultRequests {
     public record Reply(boolean loaded) {}
   }
 
-  /** Reads the sets from {@code start} to before {@code end}. */
+  /**
+   * Reads the sets, or the blocks of a streamed cover, from {@code start} to before {@code end}.
+   */
   public record FetchSets(JobTag tag, long coverId, int start, int end)
       implements Request<FetchSets.Reply>, BulkRequest {
-    /** The blocks are ascending. */
+    /** The blocks of an indexed cover are ascending. */
     public record Reply(PackedSets sets) {}
   }
 

@@ -101,7 +101,7 @@ final class LatticeSearch implements AutoCloseable {
     timeoutNanos = Duration.ofMillis(specification.remainingMillis()).toNanos();
     targetLevel = SearchState.computeTargetLevel(session);
     history = new SearchHistory(session, specification, selectedColumns, targetLevel);
-    progressLog = new ProgressLog(session);
+    progressLog = new ProgressLog(session, memoryBytes);
   }
 
   /** Searches up to the target level, or throws {@link ResultTooLargeException}. */

@@ -9,6 +9,7 @@ import dev.keymine.engine.checkpoint.LogReader;
 import dev.keymine.engine.checkpoint.LogWriter;
 import dev.keymine.engine.cluster.FailureClassifier;
 import dev.keymine.engine.cluster.PeriodicTask;
+import dev.keymine.engine.cover.CoverBudget;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.result.EnumerationOutput;
 import dev.keymine.engine.search.state.FinishedRegions;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -45,6 +47,7 @@ final class ProgressLog implements AutoCloseable {
 
   private final ClusterSession session;
   private final Duration interval;
+  private final CoverBudget budget;
   private final LogWriter writer;
   private final PeriodicTask poller;
 
@@ -91,8 +94,9 @@ final class ProgressLog implements AutoCloseable {
     }
   }
 
-  ProgressLog(ClusterSession session) {
+  ProgressLog(ClusterSession session, long memoryBytes) {
     this.session = session;
+    budget = new CoverBudget(session, memoryBytes);
     interval = session.config.checkpointInterval();
     writer = new LogWriter(session);
     dueNanos = System.nanoTime() + interval.multipliedBy(START_INTERVAL_COUNT).toNanos();
@@ -131,8 +135,7 @@ final class ProgressLog implements AutoCloseable {
     for (LogReader reader : LogReader.listCheckpoints(session)) {
       List<CheckpointEntry> entries = new ArrayList<>();
       try {
-        reader.readRequiredEntries(
-            entry -> entries.add(CheckpointEntry.decodeEntry(entry.content())));
+        readRequiredEntries(reader, entries);
       } catch (KeymineException e) {
         ignoreWorkerFault(reader, e);
         continue;
@@ -149,6 +152,16 @@ final class ProgressLog implements AutoCloseable {
     poller.close();
     writer.close();
     replaceOutput(null);
+  }
+
+  private void readRequiredEntries(LogReader reader, List<CheckpointEntry> entries) {
+    AtomicLong coverBytes = new AtomicLong();
+    reader.readRequiredEntries(stored -> {
+      entries.add(CheckpointEntry.decodeEntry(stored.content()));
+      if (entries.getLast() instanceof CheckpointEntry.Sets part) {
+        budget.spillIfLarge(part.sets(), coverBytes.addAndGet(part.sets().countBytes()));
+      }
+    });
   }
 
   private void restoreOutput(LogReader reader) {

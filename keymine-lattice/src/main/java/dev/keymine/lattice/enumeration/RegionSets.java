@@ -83,7 +83,7 @@ final class RegionSets {
   }
 
   /** Overwrites {@code sets}. */
-  private static SetList intersectAdjacent(long[][] sets, long[] allowed) {
+  static SetList intersectAdjacent(long[][] sets, long[] allowed) {
     int last = 0;
     for (int i = 1; i < sets[0].length; i++) {
       long difference = 0;

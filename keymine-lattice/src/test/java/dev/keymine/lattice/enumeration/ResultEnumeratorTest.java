@@ -89,6 +89,39 @@ class ResultEnumeratorTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, 4, 8", "300, 9, 200", "8, 14, 1500", "6, 70, 60", "4, 140, 40"})
+  void streamsTheItemsThatItFindsWithAnIndex(int seedCount, int columnCount, int maxSetCount) {
+    for (int seed = 0; seed < seedCount; seed++) {
+      RandomSets sets = new RandomSets(seed, columnCount);
+      NegativeCover cover = new NegativeCover(sets.drawRhs());
+      cover.addAll(
+          sets.toArrays(
+              sets.drawDistinctSets(
+                  sets.random.nextInt(maxSetCount), sets.random.nextDouble(0.2, 0.6))),
+          compute);
+      ColumnSet required = sets.drawSet(0.5 / columnCount);
+      int extensionCount = sets.random.nextInt(columnCount > 20 ? 4 : 2 * columnCount);
+      Region region =
+          new Region(
+              required, sets.drawSet(0.95).minus(required), required.size() + extensionCount);
+      ItemBlock expected = enumerateAll(cover, region, Long.MAX_VALUE);
+      cover.packList(compute);
+      StreamingEnumerator enumerator =
+          new StreamingEnumerator(
+              cover.getContents().getPackedSets(),
+              cover.getRhs(),
+              1 + sets.random.nextInt(maxSetCount / 4),
+              compute);
+
+      ItemBlock actual =
+          streamAll(enumerator, region, seed % 2 == 0 ? 1 + seed % 100 : Long.MAX_VALUE);
+
+      assertThat(actual.lhs()).as("seed=%d", seed).isDeepEqualTo(expected.lhs());
+      assertThat(actual.rhs()).as("seed=%d", seed).isDeepEqualTo(expected.rhs());
+    }
+  }
+
   @Test
   @Timeout(30)
   void finishesWhereSubtractionAloneIsExponential() {
@@ -151,6 +184,14 @@ class ResultEnumeratorTest {
     assertThat(keys.size()).isEqualTo(70 * 70 * 70 * 2);
     assertThat(IntStream.range(1, keys.size()))
         .allMatch(i -> SetSorter.compareSets(keys.lhs(), i - 1, keys.lhs(), i) < 0);
+  }
+
+  private static ItemBlock streamAll(
+      StreamingEnumerator enumerator, Region region, long itemLimit) {
+    RegionItems items = enumerator.enumerateRegion(region, _ -> itemLimit, Long.MAX_VALUE);
+    List<ItemBlock> blocks = new ArrayList<>(items.blocks());
+    items.remainingRegions().forEach(part -> blocks.add(streamAll(enumerator, part, itemLimit)));
+    return ItemBlock.concatenate(region.required().words().length, blocks);
   }
 
   private ItemBlock enumerateAll(NegativeCover cover, Region region, long itemLimit) {

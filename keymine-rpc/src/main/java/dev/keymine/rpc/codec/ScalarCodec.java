@@ -1,5 +1,6 @@
 package dev.keymine.rpc.codec;
 
+import dev.keymine.common.SpillableBytes;
 import dev.keymine.rpc.ByteSlice;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -19,7 +20,8 @@ enum ScalarCodec implements ValueCodec {
   STRING,
   DURATION,
   INSTANT,
-  BYTE_SLICE;
+  BYTE_SLICE,
+  SPILLABLE_BYTES;
 
   static @Nullable ScalarCodec findByType(Class<?> type) {
     return switch (type.getName()) {
@@ -34,7 +36,10 @@ enum ScalarCodec implements ValueCodec {
       case "java.lang.String" -> STRING;
       case "java.time.Duration" -> DURATION;
       case "java.time.Instant" -> INSTANT;
-      default -> type == ByteSlice.class ? BYTE_SLICE : null;
+      default ->
+          type == ByteSlice.class
+              ? BYTE_SLICE
+              : type == SpillableBytes.class ? SPILLABLE_BYTES : null;
     };
   }
 
@@ -56,6 +61,10 @@ enum ScalarCodec implements ValueCodec {
         ByteSlice slice = (ByteSlice) value;
         writer.writeSegment(
             ArrayType.PADDED_BYTES.createSegment(slice.data(), slice.offset(), slice.length()));
+      }
+      case SPILLABLE_BYTES -> {
+        byte[] bytes = ((SpillableBytes) value).readBytes();
+        writer.writeSegment(ArrayType.BYTES.createSegment(bytes, 0, bytes.length));
       }
     }
   }
@@ -80,6 +89,8 @@ enum ScalarCodec implements ValueCodec {
         yield new ByteSlice(
             (byte[]) segment.array(), (int) segment.memory().address(), segment.getByteCount());
       }
+      case SPILLABLE_BYTES ->
+          new SpillableBytes((byte[]) reader.readSegment(ArrayType.BYTES).array());
     };
   }
 

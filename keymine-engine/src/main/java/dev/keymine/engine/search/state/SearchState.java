@@ -2,6 +2,7 @@ package dev.keymine.engine.search.state;
 
 import dev.keymine.common.Futures;
 import dev.keymine.engine.cluster.MemoryBudget.Use;
+import dev.keymine.engine.cover.CoverBudget;
 import dev.keymine.engine.cover.CoverCompactor;
 import dev.keymine.engine.cover.CoverReader;
 import dev.keymine.engine.driver.ClusterSession;
@@ -47,9 +48,6 @@ public final class SearchState {
    */
   private static final int BYTES_PER_REPORTED_WORD = 32;
 
-  /** The share of the driver's memory for packed sets. */
-  private static final double PACKED_MEMORY_SHARE = 0.6;
-
   /** The driver compacts this many sets in a few CPU seconds. */
   private static final long MAX_DRIVER_COMPACTION_SET_COUNT = 1 << 22;
 
@@ -72,6 +70,7 @@ public final class SearchState {
   private final int targetLevel;
   private final long memoryBytes;
   private final int maxListSize;
+  private final CoverBudget budget;
   private final CoverCompactor compactor;
 
   private final ReentrantLock lock = new ReentrantLock();
@@ -99,7 +98,8 @@ public final class SearchState {
     cover =
         new NegativeCover(
             reduced && session.options.keysOnly() ? getKeySet() : universe, maxListSize);
-    compactor = new CoverCompactor(session, cover);
+    budget = new CoverBudget(session, memoryBytes);
+    compactor = new CoverCompactor(session, cover, budget);
     reader = new CoverReader(session, cover, compactor);
   }
 
@@ -228,12 +228,15 @@ public final class SearchState {
     }
   }
 
-  /** A packed cover also needs the memory to unpack a selection, and to be enumerated. */
+  /**
+   * A packed cover also needs the memory to unpack a selection, and to be enumerated. It may be
+   * spilled.
+   */
   private boolean fitsMemory() {
     return canUnpackCover()
         || (countUnpackedCapacity() >= reader.getMaxSelectionCount()
-            && cover.getContents().getPackedSets().countBytes() <= PACKED_MEMORY_SHARE * memoryBytes
-            && ResultBuilder.fitsPool(cover, session.engineConfig.memoryBytes()));
+            && ResultBuilder.fitsPool(cover, session.engineConfig.memoryBytes())
+            && budget.fitCover(cover));
   }
 
   /** Removes nearly all redundant sets from the cover. Thread-safe. */

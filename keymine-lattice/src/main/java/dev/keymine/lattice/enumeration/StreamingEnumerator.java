@@ -1,0 +1,201 @@
+package dev.keymine.lattice.enumeration;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.PackedSets;
+import dev.keymine.lattice.Region;
+import dev.keymine.lattice.SetList;
+import dev.keymine.lattice.SetMatrix;
+import dev.keymine.lattice.SetSorter;
+import dev.keymine.lattice.SupersetJoin;
+import dev.keymine.lattice.enumeration.ResultEnumerator.RegionItems;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * As {@link ResultEnumerator}, for a cover that is too large for an index. It scans the packed sets
+ * for each region, and holds about {@code 3 * maxSetCount} at a time. Thread-safe.
+ *
+ * <p>The sets that contain the required columns give the region's items, as those of a small cover
+ * of its own. One more scan for each required column removes the items that do not need it.
+ */
+public final class StreamingEnumerator {
+  private final PackedSets sets;
+  private final ColumnSet rhs;
+  private final int maxSetCount;
+  private final Compute compute;
+  private final ColumnSet empty;
+
+  /** A region that has more than {@code maxSetCount} sets, at least 1, is divided. */
+  public StreamingEnumerator(PackedSets sets, ColumnSet rhs, int maxSetCount, Compute compute) {
+    this.sets = sets;
+    this.rhs = rhs;
+    this.maxSetCount = maxSetCount;
+    this.compute = compute;
+    empty = rhs.retainBelow(0);
+  }
+
+  /**
+   * See {@link ResultEnumerator#enumerateRegion(Region, LongUnaryOperator, long)}. The item of the
+   * required columns does not count towards the limit.
+   */
+  public RegionItems enumerateRegion(Region region, LongUnaryOperator raiseLimit, long workLimit) {
+    ColumnSet required = region.required();
+    ColumnSet open = rhs.minus(required);
+    for (int column : required.toArray()) {
+      open = findRefuted(required.without(column), open);
+    }
+    ColumnSet refuted = findRefuted(required, open);
+    List<ItemBlock> requiredItem =
+        refuted.equals(open)
+            ? List.of()
+            : List.of(
+                Item.toBlock(sets.wordCount(), List.of(new Item(required, open.minus(refuted)))));
+    if (refuted.isEmpty() || required.size() >= region.maxSize()) {
+      return new RegionItems(requiredItem, List.of(), !refuted.isEmpty());
+    }
+    Projections projections = new Projections(required, empty, refuted, region.allowed());
+    SetList containing = projections.readSets();
+    if (containing.size() > maxSetCount) {
+      List<Region> parts = region.splitRegion();
+      return new RegionItems(requiredItem, List.copyOf(parts.subList(1, parts.size())), false);
+    }
+    RegionItems extensions =
+        new ResultEnumerator(
+                new NegativeCover(refuted, createMatrix(containing)), maxSetCount, compute)
+            .enumerateRegion(
+                new Region(empty, region.allowed(), region.maxSize() - required.size()),
+                raiseLimit,
+                workLimit);
+    ItemBlock items = ItemBlock.concatenate(sets.wordCount(), extensions.blocks());
+    for (int column : required.toArray()) {
+      items = retainNeeding(items, region, column, refuted);
+    }
+    addColumns(items.lhs(), required);
+    return new RegionItems(
+        items.size() == 0 ? requiredItem : concatenateBlocks(requiredItem, items),
+        extensions.remainingRegions().stream()
+            .map(part ->
+                new Region(part.required().union(required), part.allowed(), region.maxSize()))
+            .toList(),
+        extensions.sizeLimited());
+  }
+
+  /** Returns the members of {@code candidates} that {@code lhs} does not determine. */
+  private ColumnSet findRefuted(ColumnSet lhs, ColumnSet candidates) {
+    long[] unrefuted = candidates.words().clone();
+    for (PackedSets page : listPages(lhs)) {
+      if (new ColumnSet(unrefuted).isEmpty()) {
+        break;
+      }
+      Futures.throwIfInterrupted();
+      long[][] words = page.unpackSets(compute);
+      for (int i = 0; i < words[0].length; i++) {
+        // All ones for a set that lacks a member of lhs, without a branch.
+        long ignored = -(long) SetList.countMissing(words, i, lhs.words()) >> 63;
+        for (int w = 0; w < words.length; w++) {
+          unrefuted[w] &= words[w][i] | ignored;
+        }
+      }
+    }
+    return candidates.minus(new ColumnSet(unrefuted));
+  }
+
+  /** Returns the {@code extensions} of the required columns that are refuted without one. */
+  private ItemBlock retainNeeding(
+      ItemBlock extensions, Region region, int column, ColumnSet candidates) {
+    if (extensions.size() == 0) {
+      return extensions;
+    }
+    long[][] needed = new long[sets.wordCount()][extensions.size()];
+    Projections projections =
+        new Projections(
+            region.required().without(column), empty.with(column), candidates, region.allowed());
+    for (SetList part = projections.readSets(); part.size() > 0; part = projections.readSets()) {
+      ItemBlock refuted = new ItemBlock(extensions.lhs(), new SetList(extensions.rhs()).toArrays());
+      SupersetJoin.retainRefuted(refuted, createMatrix(part).getAllSets(), compute);
+      for (int w = 0; w < needed.length; w++) {
+        for (int i = 0; i < needed[w].length; i++) {
+          needed[w][i] |= refuted.rhs()[w][i];
+        }
+      }
+    }
+    return new ItemBlock(extensions.lhs(), needed)
+        .selectItems(i -> SetList.countMembers(needed, i) > 0);
+  }
+
+  /** Returns the blocks that may have a superset of {@code columns}, in pages. */
+  private List<PackedSets> listPages(ColumnSet columns) {
+    return sets.selectBlocks(block -> block.union().containsAll(columns)).splitBlocks(maxSetCount);
+  }
+
+  private SetMatrix createMatrix(SetList list) {
+    return new SetMatrix(SetSorter.sortByHighBits(list, compute), compute);
+  }
+
+  private static void addColumns(long[][] words, ColumnSet columns) {
+    for (int w = 0; w < words.length; w++) {
+      for (int i = 0; i < words[w].length; i++) {
+        words[w][i] |= columns.words()[w];
+      }
+    }
+  }
+
+  private static List<ItemBlock> concatenateBlocks(List<ItemBlock> first, ItemBlock last) {
+    return first.isEmpty() ? List.of(last) : List.of(first.getFirst(), last);
+  }
+
+  /**
+   * One scan of the sets that contain some columns, lack others, and refute one of {@code
+   * candidates}. Sets with the same {@code allowed} members are merged, as in {@link RegionSets}.
+   */
+  private final class Projections {
+    private final Iterator<PackedSets> pages;
+    private final ColumnSet contained;
+    private final ColumnSet lacked;
+    private final ColumnSet candidates;
+    private final ColumnSet allowed;
+
+    Projections(ColumnSet contained, ColumnSet lacked, ColumnSet candidates, ColumnSet allowed) {
+      pages = listPages(contained).iterator();
+      this.contained = contained;
+      this.lacked = lacked;
+      this.candidates = candidates;
+      this.allowed = allowed;
+    }
+
+    /** Returns all remaining sets, or else more than {@code maxSetCount} of them. */
+    SetList readSets() {
+      SetList selected = new SetList(sets.wordCount());
+      while (pages.hasNext() && selected.size() <= maxSetCount) {
+        while (pages.hasNext() && selected.size() <= 3L * maxSetCount / 2) {
+          Futures.throwIfInterrupted();
+          appendMatches(pages.next().unpackSets(compute), selected);
+        }
+        if (selected.size() > 0) {
+          selected =
+              RegionSets.intersectAdjacent(
+                  SetSorter.sortByLowBits(selected, allowed.findHighestBit() + 1, compute),
+                  allowed.words());
+        }
+      }
+      return selected;
+    }
+
+    private void appendMatches(long[][] words, SetList target) {
+      int lackedCount = lacked.size();
+      for (int i = 0; i < words[0].length; i++) {
+        if (SetList.countMissing(words, i, contained.words()) == 0
+            && SetList.countMissing(words, i, lacked.words()) == lackedCount
+            && SetList.countMissing(words, i, candidates.words()) > 0) {
+          target.add(words, i);
+        }
+      }
+    }
+  }
+}
