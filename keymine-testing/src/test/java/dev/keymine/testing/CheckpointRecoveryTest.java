@@ -23,6 +23,8 @@ import dev.keymine.engine.result.ResultRequests.EnumerateRegion;
 import dev.keymine.engine.runtime.FinishJob;
 import dev.keymine.engine.search.CheckpointEntry;
 import dev.keymine.engine.search.DiscoveryJob;
+import dev.keymine.engine.search.region.protocol.ValidateRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.codec.RequestCodec;
 import dev.keymine.storage.spi.Snapshot;
@@ -205,6 +207,46 @@ class CheckpointRecoveryTest {
     assertThat(resentIds).doesNotContainAnyElementsOf(stallingEntryIds);
   }
 
+  @Test
+  void repeatsNoFinishedTaskOfAnOpenPivot() throws Exception {
+    stallFirstDriver(CheckpointRecoveryTest::hasHalfFinishedPivot);
+    stopFirstDriver();
+    Set<Integer> filterCounts = ConcurrentHashMap.newKeySet();
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof PackRows pack) {
+        filterCounts.add(pack.streams().getFirst().scope().size());
+      }
+      return cluster.network.deliverMessage(message);
+    });
+
+    assertThat(runSuccessor()).doesNotContainKey("heavy_splits");
+    assertThat(filterCounts).contains(1);
+  }
+
+  @Test
+  void findsTheSetsAgainWhoseOnlyHolderWasLost() throws Exception {
+    AtomicInteger reportCount = new AtomicInteger();
+    stallFirstDriver(
+        CheckpointRecoveryTest::hasPivot,
+        message -> {
+          Object reply = deliverUnlessStalled(message);
+          if (reply instanceof ValidateRows.Reply round
+              && !round.reports().reports().isEmpty()
+              && reportCount.incrementAndGet() <= 2) {
+            // The first reducer keeps the sets, and prunes by them. The second loses them.
+            if (reportCount.get() == 2) {
+              cluster.getContext(message.targetId()).jobs().expireJobs(Duration.ZERO);
+            }
+            throw FaultyNetwork.createFailure(message);
+          }
+          return reply;
+        });
+    assertThat(reportCount).hasValueGreaterThan(2);
+    stopFirstDriver();
+
+    assertThat(runSuccessor()).containsEntry("checkpoints_restored", 1L);
+  }
+
   /** Each checkpoint lacks the sets that only the driver and the reducers had at that moment. */
   @Test
   void resumesFromEachCheckpointWithoutTheLaterSets() throws IOException {
@@ -225,9 +267,14 @@ class CheckpointRecoveryTest {
    * {@code stalls} accepts. Returns when three holders have committed that entry.
    */
   private void stallFirstDriver(Predicate<CheckpointEntry> stalls) {
+    stallFirstDriver(stalls, this::deliverUnlessStalled);
+  }
+
+  private void stallFirstDriver(
+      Predicate<CheckpointEntry> stalls, FaultyNetwork.Interceptor others) {
     cluster.network.setInterceptor(message -> {
       if (!(message.request() instanceof Append append) || !append.tag().equals(FIRST_TAG)) {
-        return deliverUnlessStalled(message);
+        return others.interceptMessage(message);
       }
       synchronized (stallingEntryIds) {
         append.entries().stream()
@@ -332,6 +379,12 @@ class CheckpointRecoveryTest {
   private static boolean hasPivot(CheckpointEntry entry) {
     return entry instanceof CheckpointEntry.Finished finished
         && !finished.regions().pivots().isEmpty();
+  }
+
+  private static boolean hasHalfFinishedPivot(CheckpointEntry entry) {
+    return entry instanceof CheckpointEntry.Finished finished
+        && finished.openPivots().pivots().stream()
+            .anyMatch(pivot -> !pivot.isFinished() && pivot.finishedRowCount() > 0);
   }
 
   private static RandomTable createTable() {

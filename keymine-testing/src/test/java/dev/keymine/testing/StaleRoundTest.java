@@ -234,7 +234,10 @@ class StaleRoundTest {
     }
 
     @Override
-    public void reportPivot(ColumnSet pivot, int remainingCount) {
+    public void reportProgress(int unstartedCount) {}
+
+    @Override
+    public void reportPivot(ColumnSet pivot) {
       firstPivotFinished.complete(true);
     }
   }

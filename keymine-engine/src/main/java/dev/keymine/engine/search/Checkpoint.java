@@ -5,6 +5,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.search.CheckpointEntry.Sets;
 import dev.keymine.engine.search.state.FinishedRegions;
+import dev.keymine.engine.search.state.OpenPivots;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.PackedSets;
@@ -15,30 +16,35 @@ import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
- * The progress of a search. It states facts about the snapshot's values, so it is valid under any
- * encoding and any epoch, with or without a baseline.
+ * The progress of a search. It is valid under any epoch, with or without a baseline, and only the
+ * filters of {@code openPivots} depend on the encoding.
  *
  * @param finished meaningful once the columns are reduced
- * @param cover has every set that the facts and the finished regions rely on
+ * @param cover has every set that the other components rely on
  */
-public record Checkpoint(SearchFacts facts, FinishedRegions finished, List<Sets> cover) {
+public record Checkpoint(
+    SearchFacts facts, FinishedRegions finished, OpenPivots openPivots, List<Sets> cover) {
   /** {@link #reduceToLevelOne} unpacks about this many sets at once. */
   private static final int UNPACKED_SET_COUNT = 1 << 14;
 
   /** Returns the checkpoint that the required ones of {@code entries} describe. */
   public static Checkpoint fromEntries(List<CheckpointEntry> entries) {
     SearchFacts facts = null;
-    FinishedRegions finished = null;
+    CheckpointEntry.Finished finished = null;
     List<Sets> cover = new ArrayList<>();
     for (CheckpointEntry entry : entries) {
       switch (entry) {
         case CheckpointEntry.Facts part -> facts = part.facts();
-        case CheckpointEntry.Finished part -> finished = part.regions();
+        case CheckpointEntry.Finished part -> finished = part;
         case Sets part -> cover.add(part);
         case CheckpointEntry.Output _ -> {}
       }
     }
-    return new Checkpoint(Objects.requireNonNull(facts), Objects.requireNonNull(finished), cover);
+    return new Checkpoint(
+        Objects.requireNonNull(facts),
+        Objects.requireNonNull(finished).regions(),
+        finished.openPivots(),
+        cover);
   }
 
   /** Returns the present progress of {@code state}, which no other thread may use, on demand. */
@@ -51,7 +57,7 @@ public record Checkpoint(SearchFacts facts, FinishedRegions finished, List<Sets>
       List<Sets> cover = new ArrayList<>();
       runs.forEach(run -> cover.add(new Sets(run.sets(), run.compacted())));
       cover.add(new Sets(PackedSets.packSets(list.toArrays(), compute), /* compacted= */ false));
-      return new Checkpoint(facts, finished, cover);
+      return new Checkpoint(facts, finished, OpenPivots.NONE, cover);
     };
   }
 
@@ -73,6 +79,7 @@ public record Checkpoint(SearchFacts facts, FinishedRegions finished, List<Sets>
     return new Checkpoint(
         facts.reduceToLevelOne(),
         FinishedRegions.LEVEL_ONE,
+        OpenPivots.NONE,
         List.of(new Sets(PackedSets.packSets(selected, compute), /* compacted= */ false)));
   }
 
@@ -81,6 +88,8 @@ public record Checkpoint(SearchFacts facts, FinishedRegions finished, List<Sets>
         new SearchState(session, facts.space(), facts.hasReducedColumns(), memoryBytes);
     cover.forEach(part -> restored.addPackedSets(part.sets(), part.compacted()));
     restored.finished = finished;
+    OpenPivots saved = openPivots;
+    restored.setOpenPivots(() -> saved);
     facts.restoreFacts(restored);
     return restored;
   }

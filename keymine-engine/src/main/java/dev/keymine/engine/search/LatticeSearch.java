@@ -366,7 +366,7 @@ final class LatticeSearch implements AutoCloseable {
     PassProgress progress =
         level == targetLevel && mainProgress != null
             ? mainProgress
-            : new PassProgress(nanoClock, this::reportProgress);
+            : new PassProgress(nanoClock, session.rowCount, this::reportProgress);
     mainProgress = level == targetLevel ? progress : mainProgress;
     progress.startPass(searchState, pass);
     BooleanSupplier searchPivots =
@@ -432,7 +432,7 @@ final class LatticeSearch implements AutoCloseable {
                       results = lowLevels;
                       reportInterimResult();
                     }));
-    reportProgress(new PassProgress(nanoClock, this::reportProgress));
+    reportProgress(new PassProgress(nanoClock, session.rowCount, this::reportProgress));
   }
 
   private void storeFinishedLevels() {

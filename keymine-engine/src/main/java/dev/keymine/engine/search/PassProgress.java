@@ -1,17 +1,23 @@
 package dev.keymine.engine.search;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.search.region.driver.RegionScheduler;
+import dev.keymine.engine.search.state.OpenPivots;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.ColumnSet;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Records the finished pivots of a pass, ends it at its work limit, and estimates its rest. */
+/**
+ * Records the finished work of a pass, ends it at its work limit, and estimates its rest.
+ * Thread-safe.
+ */
 final class PassProgress implements RegionScheduler.Listener {
-  /** Fewer pivots give no estimate, since the following ones run concurrently with them. */
-  private static final int MIN_MEASURED_PIVOT_COUNT = 4;
+  /** Less work, in pivots, gives no estimate. */
+  private static final double MIN_MEASURED_PIVOT_COUNT = 2;
 
   /** The share of the time that all pivots have equally. */
   private static final double SHUFFLE_SHARE = 0.5;
@@ -22,77 +28,128 @@ final class PassProgress implements RegionScheduler.Listener {
    */
   private static final double PEAK_SHARE = 0.55;
 
-  private final LongSupplier nanoClock;
-  private final Consumer<PassProgress> onPivot;
-  private @Nullable SearchState state;
-  private SearchPlanner.@Nullable Pass pass;
-  private long initialWork;
-  private volatile long lastNanos;
-  private long elapsedNanos;
-  private int finishedCount;
-  private int remainingCount;
+  /** The most that a pivot counts as long as its heavy values are open. */
+  private static final double MAX_OPEN_SHARE = 0.95;
 
-  PassProgress(LongSupplier nanoClock, Consumer<PassProgress> onPivot) {
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+
+  private final LongSupplier nanoClock;
+  private final long rowCount;
+  private final Consumer<PassProgress> listener;
+  private volatile @Nullable Run run;
+  private volatile long lastPivotNanos;
+
+  @GuardedBy("this")
+  private long lastNanos;
+
+  @GuardedBy("this")
+  private long reportNanos;
+
+  @GuardedBy("this")
+  private long elapsedNanos;
+
+  /** The finished work in pivots, in any order. */
+  @GuardedBy("this")
+  private double position;
+
+  /** The {@link #position} that earlier drivers have reached, or -1 before the first report. */
+  @GuardedBy("this")
+  private double initialPosition = -1;
+
+  @GuardedBy("this")
+  private int pivotCount;
+
+  private record Run(SearchState state, SearchPlanner.Pass pass, long initialWork) {}
+
+  /** {@code listener} is called by one thread at a time. */
+  PassProgress(LongSupplier nanoClock, long rowCount, Consumer<PassProgress> listener) {
     this.nanoClock = nanoClock;
-    this.onPivot = onPivot;
+    this.rowCount = rowCount;
+    this.listener = listener;
   }
 
   /** Starts the pass, or continues it after a bounded pass. */
-  void startPass(SearchState nextState, SearchPlanner.Pass nextPass) {
-    state = nextState;
-    pass = nextPass;
-    initialWork = nextState.getWork();
+  synchronized void startPass(SearchState state, SearchPlanner.Pass pass) {
+    run = new Run(state, pass, state.getWork());
     lastNanos = nanoClock.getAsLong();
+    lastPivotNanos = lastNanos;
   }
 
   /** Returns the work since {@link #startPass}. */
   double getWork() {
-    return (double) (Objects.requireNonNull(state).getWork() - initialWork);
+    Run current = Objects.requireNonNull(run);
+    return (double) (current.state.getWork() - current.initialWork);
   }
 
-  /** Returns when the pass started or last finished a pivot. Thread-safe. */
-  long getLastNanos() {
-    return lastNanos;
+  /** Returns when the pass started or last finished a pivot. */
+  long getLastPivotNanos() {
+    return lastPivotNanos;
   }
 
-  int getFinishedCount() {
-    return finishedCount;
+  synchronized int getFinishedCount() {
+    return (int) position;
   }
 
-  int getPivotCount() {
-    return finishedCount + remainingCount;
+  synchronized int getPivotCount() {
+    return pivotCount;
   }
 
   /** Returns -1 if there is no estimate. */
-  double estimateRemainingSeconds() {
-    if (finishedCount < MIN_MEASURED_PIVOT_COUNT) {
+  synchronized double estimateRemainingSeconds() {
+    if (position - Math.max(0, initialPosition) < MIN_MEASURED_PIVOT_COUNT) {
       return -1;
     }
-    // Two further pivots stand for the running ones.
-    double position = Math.min(1, (finishedCount + 2.0) / getPivotCount());
-    double searchShare =
-        position < PEAK_SHARE
-            ? position * position / PEAK_SHARE
-            : 1 - Math.pow(1 - position, 2) / (1 - PEAK_SHARE);
-    double finishedShare = SHUFFLE_SHARE * position + (1 - SHUFFLE_SHARE) * searchShare;
-    return elapsedNanos / 1e9 * (1 / finishedShare - 1);
+    double finishedShare = estimateTimeShare(position / pivotCount);
+    double measuredShare = finishedShare - estimateTimeShare(initialPosition / pivotCount);
+    return elapsedNanos / 1e9 * (1 - finishedShare) / measuredShare;
   }
 
   @Override
   public boolean acceptsNewPivot() {
-    return getWork() <= Objects.requireNonNull(pass).workLimit();
+    return getWork() <= Objects.requireNonNull(run).pass.workLimit();
   }
 
   @Override
-  public void reportPivot(ColumnSet pivot, int openCount) {
-    SearchState searchState = Objects.requireNonNull(state);
-    searchState.finished =
-        searchState.finished.addPivots(Objects.requireNonNull(pass).level(), pivot);
+  public synchronized void reportPivot(ColumnSet pivot) {
+    Run current = Objects.requireNonNull(run);
+    current.state.finished = current.state.finished.addPivots(current.pass.level(), pivot);
+    lastPivotNanos = nanoClock.getAsLong();
+  }
+
+  @Override
+  public synchronized void reportProgress(int unstartedCount) {
+    Run current = Objects.requireNonNull(run);
+    int previousCount = getFinishedCount();
+    ColumnSet open = current.state.getOpenRegion(current.pass.level()).allowed();
+    position = current.state.space.getRepeatingColumns().minus(open).size();
+    pivotCount = (int) position + unstartedCount;
+    for (OpenPivots.Pivot pivot : current.state.getOpenPivots().pivots()) {
+      if (open.containsAll(pivot.root().route())) {
+        pivotCount++;
+        position +=
+            pivot.isFinished()
+                ? 1
+                : Math.min(MAX_OPEN_SHARE, (double) pivot.finishedRowCount() / rowCount);
+      }
+    }
     long nowNanos = nanoClock.getAsLong();
     elapsedNanos += nowNanos - lastNanos;
     lastNanos = nowNanos;
-    finishedCount++;
-    remainingCount = openCount;
-    onPivot.accept(this);
+    if (initialPosition < 0
+        || getFinishedCount() != previousCount
+        || nowNanos - reportNanos >= REPORT_INTERVAL.toNanos()) {
+      initialPosition = initialPosition < 0 ? position : initialPosition;
+      reportNanos = nowNanos;
+      listener.accept(this);
+    }
+  }
+
+  /** Returns the share of a pass's time that its first {@code pivotShare} of the pivots take. */
+  private static double estimateTimeShare(double pivotShare) {
+    double searchShare =
+        pivotShare < PEAK_SHARE
+            ? pivotShare * pivotShare / PEAK_SHARE
+            : 1 - Math.pow(1 - pivotShare, 2) / (1 - PEAK_SHARE);
+    return SHUFFLE_SHARE * pivotShare + (1 - SHUFFLE_SHARE) * searchShare;
   }
 }

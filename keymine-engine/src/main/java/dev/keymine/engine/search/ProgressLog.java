@@ -13,6 +13,7 @@ import dev.keymine.engine.cover.CoverBudget;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.result.EnumerationOutput;
 import dev.keymine.engine.search.state.FinishedRegions;
+import dev.keymine.engine.search.state.OpenPivots;
 import dev.keymine.engine.search.state.SearchState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -229,16 +230,21 @@ final class ProgressLog implements AutoCloseable {
     }
     // A set enters the cover before any work that found it or pruned by it counts as finished, and
     // the cover never refutes less than before. So it must be read last.
+    OpenPivots openPivots = source.state.getOpenPivots();
     FinishedRegions finished = source.state.finished;
     List<LazyEntry> entries =
         new ArrayList<>(coverEntries.listEntries(source.state.cover.getContents()));
     entries.add(factsEntry.updateContent(new CheckpointEntry.Facts(source.facts)));
-    entries.add(finishedEntry.updateContent(new CheckpointEntry.Finished(finished)));
+    entries.add(finishedEntry.updateContent(new CheckpointEntry.Finished(finished, openPivots)));
     int requiredCount = entries.size();
     updateOutputEntries();
     entries.addAll(outputEntries);
     writer.saveCheckpoint(
-        entries, requiredCount, measureProgress(source.facts, finished) + outputEntries.size());
+        entries,
+        requiredCount,
+        measureProgress(source.facts, finished)
+            + openPivots.finishedTaskCount()
+            + outputEntries.size());
   }
 
   @GuardedBy("this")

@@ -65,6 +65,6 @@ final class StallGuard {
 
   private long measureStallNanos(PassProgress progress, long startNanos) {
     long nowNanos = nanoClock.getAsLong();
-    return Math.min(nowNanos - startNanos, nowNanos - progress.getLastNanos());
+    return Math.min(nowNanos - startNanos, nowNanos - progress.getLastPivotNanos());
   }
 }

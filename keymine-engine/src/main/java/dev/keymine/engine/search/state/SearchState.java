@@ -65,6 +65,8 @@ public final class SearchState {
   /** Meaningful once the columns are reduced. */
   public volatile FinishedRegions finished = FinishedRegions.LEVEL_ONE;
 
+  private volatile Supplier<OpenPivots> openPivots = () -> OpenPivots.NONE;
+
   private final ClusterSession session;
   private final boolean reduced;
   private final int targetLevel;
@@ -145,6 +147,16 @@ public final class SearchState {
       region = region.removeColumn(pivot);
     }
     return region;
+  }
+
+  /** Thread-safe, and does not wait for the search. */
+  public OpenPivots getOpenPivots() {
+    return openPivots.get();
+  }
+
+  /** {@code source} may omit only work for which the cover has every set that it relied on. */
+  public void setOpenPivots(Supplier<OpenPivots> source) {
+    openPivots = source;
   }
 
   /** Returns how many candidates are enumerated at once. */

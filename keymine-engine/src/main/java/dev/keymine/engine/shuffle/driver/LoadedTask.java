@@ -3,6 +3,7 @@ package dev.keymine.engine.shuffle.driver;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * A task whose records are on the reducer {@code workerId}: those of some buckets, from all rows.
@@ -14,6 +15,7 @@ public record LoadedTask(
     String workerId,
     long taskId,
     List<StreamPlan> streams,
+    IntPredicate hasBucket,
     long[] recordCounts,
     boolean[] truncated) {
 

@@ -20,6 +20,7 @@ final class StageOutputs {
   private final ClusterSession session;
   private final List<StreamPlan> streams;
   private final long stageId;
+  private final short[] rangeByBucket;
   private final List<String> relayIds;
 
   // Written only while the receipts arrive, under the lock of this object.
@@ -27,12 +28,14 @@ final class StageOutputs {
   private final long[][] recordCountsByStream;
   private final boolean[] truncated;
 
-  private StageOutputs(ClusterSession session, ShufflePlan plan, long stageId, int rangeCount) {
+  private StageOutputs(
+      ClusterSession session, ShufflePlan plan, long stageId, TaskSizing.Ranges ranges) {
     this.session = session;
     this.stageId = stageId;
     streams = plan.streams();
     relayIds = session.stages.planRelays(plan.reducerCount());
-    recordCountsByStream = new long[streams.size()][rangeCount];
+    recordCountsByStream = new long[streams.size()][ranges.count()];
+    rangeByBucket = ranges.rangeByBucket();
     truncated = new boolean[streams.size()];
   }
 
@@ -46,7 +49,7 @@ final class StageOutputs {
   /** Makes the present holders pack their rows under {@code lease}, unless they have done so. */
   static StageOutputs packOutputs(
       ClusterSession session, ShufflePlan plan, TaskSizing.Ranges ranges, JobLeases.Lease lease) {
-    StageOutputs result = new StageOutputs(session, plan, lease.id, ranges.count());
+    StageOutputs result = new StageOutputs(session, plan, lease.id, ranges);
     BiFunction<String, int[], HolderReceipt> pack =
         (holderId, splitIds) -> {
           lease.addWorker(holderId);
@@ -112,7 +115,13 @@ final class StageOutputs {
             (long) task.bytes(),
             relayIds));
     session.statistics.countReceivedBytes(workerId, bytes);
-    return new LoadedTask(workerId, lease.id, streams, recordCounts, truncated);
+    return new LoadedTask(
+        workerId,
+        lease.id,
+        streams,
+        bucket -> task.start() <= rangeByBucket[bucket] && rangeByBucket[bucket] < task.end(),
+        recordCounts,
+        truncated);
   }
 
   private synchronized void addReceipt(HolderReceipt holder) {

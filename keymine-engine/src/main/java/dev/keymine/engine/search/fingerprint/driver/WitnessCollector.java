@@ -2,8 +2,8 @@ package dev.keymine.engine.search.fingerprint.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.search.region.round.RegionRounds;
-import dev.keymine.engine.search.region.round.RegionTask;
 import dev.keymine.engine.search.region.round.SetCollector;
+import dev.keymine.engine.search.state.RegionTask;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.ShuffleSlots;
 import dev.keymine.engine.search.state.StreamFactory;

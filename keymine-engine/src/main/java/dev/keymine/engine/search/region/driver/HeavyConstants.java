@@ -4,7 +4,7 @@ import dev.keymine.engine.driver.EncodedTable;
 import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.driver.StageRunner;
 import dev.keymine.engine.search.region.protocol.MeasureGroups;
-import dev.keymine.engine.search.region.round.RegionTask;
+import dev.keymine.engine.search.state.RegionTask;
 import dev.keymine.engine.search.state.SearchSpace;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.kernel.record.CodeSource;

@@ -2,17 +2,24 @@ package dev.keymine.engine.search.region.driver;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.search.region.round.RegionTask;
+import dev.keymine.engine.search.state.OpenPivots;
+import dev.keymine.engine.search.state.RegionTask;
+import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.ShuffleSlots;
+import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Searches the tasks of the whole lattice on several slots, so that one task uses the network or
- * the driver's cores while the others are reduced, and no reducer idles at the end of a round.
+ * the driver's cores while the others are reduced, and no reducer idles at the end of a round. It
+ * continues the state's {@link OpenPivots}, and keeps them up to date.
  */
 public final class RegionScheduler {
   /**
@@ -21,59 +28,136 @@ public final class RegionScheduler {
    */
   private static final int MAX_BALANCING_SPLIT_COUNT = 16;
 
+  private final SearchState state;
+  private final int level;
+  private final String encodingId;
   private final RegionSplit root;
   private final TaskSearch search;
   private final Listener listener;
+  private final AtomicLong finishedTaskCount;
 
   /** The started pivots that have not been reported, oldest first. */
   @GuardedBy("this")
   private final Deque<Pivot> pivots = new ArrayDeque<>();
 
+  /**
+   * A copy of {@link #pivots} for other threads, since the lock is held while branches are planned.
+   */
+  private volatile List<PivotView> views = List.of();
+
   /** See {@link RegionTaskShuffler#searchTask}. */
   interface TaskSearch {
-    @Nullable RegionSplit searchTask(RegionTask task, boolean balanced);
+    @Nullable RegionSplit searchTask(RegionTask task, boolean balanced, TaskProgress progress);
   }
 
-  /** Is called by one thread at a time. */
+  /** Is called by several threads. */
   public interface Listener {
     boolean acceptsNewPivot();
 
-    /** Pivots are reported in the order of their start, since each relies on the earlier ones. */
-    void reportPivot(ColumnSet pivot, int remainingCount);
+    /** Pivots are reported in the order of their start, since each excludes the earlier ones. */
+    void reportPivot(ColumnSet pivot);
+
+    /**
+     * The state's {@link OpenPivots} have changed, and {@code unstartedCount} pivots follow them.
+     */
+    void reportProgress(int unstartedCount);
   }
 
   /** A branch of the root. */
   private static final class Pivot {
-    final ColumnSet route;
+    final RegionTask root;
+    final Deque<RegionTask> waitingTasks;
+    final List<TaskProgress> runningTasks = new ArrayList<>();
     final Deque<RegionSplit> splits = new ArrayDeque<>();
-    int runningCount;
+    final AtomicLong finishedRowCount;
     int splitCount;
 
-    Pivot(ColumnSet route) {
-      this.route = route;
+    Pivot(SearchState state, OpenPivots.Pivot saved) {
+      root = saved.root();
+      waitingTasks = new ArrayDeque<>(saved.tasks());
+      finishedRowCount = new AtomicLong(saved.finishedRowCount());
+      saved
+          .splits()
+          .forEach(split -> splits.add(new RegionSplit(state, split.rest(), split.order())));
+    }
+
+    PivotView createView() {
+      return new PivotView(
+          root,
+          List.copyOf(waitingTasks),
+          List.copyOf(runningTasks),
+          splits.stream().map(RegionSplit::getRemainder).toList(),
+          finishedRowCount);
     }
   }
 
-  private record Assignment(Pivot pivot, RegionTask task, boolean balanced) {}
+  /**
+   * A running task never counts the work that it hands to a split as finished, so an outdated view
+   * still has all the work that is left.
+   */
+  private record PivotView(
+      RegionTask root,
+      List<RegionTask> waitingTasks,
+      List<TaskProgress> runningTasks,
+      List<OpenPivots.Split> splits,
+      AtomicLong finishedRowCount) {
+    OpenPivots.Pivot readRemainder() {
+      List<RegionTask> tasks = new ArrayList<>(waitingTasks);
+      runningTasks.forEach(task -> tasks.add(task.getRemainder()));
+      return new OpenPivots.Pivot(root, tasks, splits, finishedRowCount.get());
+    }
+  }
 
-  RegionScheduler(RegionSplit root, TaskSearch search, Listener listener) {
-    this.root = root;
+  private record Assignment(Pivot pivot, TaskProgress progress, boolean balanced) {}
+
+  /**
+   * Creates the scheduler of the pivots of {@code region}.
+   *
+   * @param encodingId that of the shuffled rows, or empty if {@code search} ignores filters
+   */
+  RegionScheduler(
+      SearchState state,
+      PairRegion region,
+      String encodingId,
+      TaskSearch search,
+      Listener listener) {
+    this.state = state;
+    this.encodingId = encodingId;
     this.search = search;
     this.listener = listener;
+    level = region.extensionLimit();
+    OpenPivots saved = state.getOpenPivots();
+    finishedTaskCount = new AtomicLong(saved.finishedTaskCount());
+    PairRegion rest = region;
+    for (OpenPivots.Pivot pivot : saved.pivots()) {
+      ColumnSet column = pivot.root().route();
+      if (saved.level() == level && region.allowed().containsAll(column)) {
+        pivots.add(
+            new Pivot(state, saved.encodingId().equals(encodingId) ? pivot : pivot.dropFilters()));
+        rest = rest.removeColumns(column);
+      }
+    }
+    root = RegionSplit.ofRoot(state, rest);
   }
 
   /** Searches pivots while the listener accepts them, and returns whether none is left. */
   boolean searchPivots(int slotCount) {
+    publishPivots();
+    state.setOpenPivots(() ->
+        new OpenPivots(
+            level,
+            encodingId,
+            views.stream().map(PivotView::readRemainder).toList(),
+            finishedTaskCount.get()));
     var _ =
         ShuffleSlots.mapConcurrently(
             IntStream.range(0, slotCount).boxed().toList(),
             slotCount,
             slot -> {
-              for (Assignment assignment = takeAssignment();
-                  assignment != null;
-                  assignment = takeAssignment()) {
+              for (Assignment next = takeAssignment(); next != null; next = takeAssignment()) {
                 finishAssignment(
-                    assignment.pivot, search.searchTask(assignment.task, assignment.balanced));
+                    next,
+                    search.searchTask(next.progress.getRemainder(), next.balanced, next.progress));
               }
               return slot;
             });
@@ -87,18 +171,11 @@ public final class RegionScheduler {
         pivot.splits.removeIf(split -> split.countTasks() == 0);
       }
       reportFinishedPivots();
-      for (Pivot pivot : pivots) {
-        if (!pivot.splits.isEmpty()) {
-          return startAssignment(pivot, pivot.splits.getLast().takeTask());
-        }
-      }
-      if (listener.acceptsNewPivot() && root.countTasks() > 0) {
-        RegionTask task = root.takeTask();
-        pivots.addLast(new Pivot(task.route()));
-        return startAssignment(pivots.getLast(), task);
-      }
-      if (pivots.isEmpty()) {
-        return null;
+      Assignment assignment = startNextTask();
+      publishPivots();
+      listener.reportProgress(root.getPlannedCount());
+      if (assignment != null || pivots.isEmpty()) {
+        return assignment;
       }
       try {
         wait();
@@ -110,26 +187,60 @@ public final class RegionScheduler {
   }
 
   @GuardedBy("this")
+  private @Nullable Assignment startNextTask() {
+    int unstartedCount = root.countTasks();
+    for (Pivot pivot : pivots) {
+      if (!pivot.waitingTasks.isEmpty()) {
+        return startAssignment(pivot, pivot.waitingTasks.removeFirst());
+      }
+      if (!pivot.splits.isEmpty()) {
+        return startAssignment(pivot, pivot.splits.getLast().takeTask());
+      }
+    }
+    if (unstartedCount == 0 || !listener.acceptsNewPivot()) {
+      return null;
+    }
+    RegionTask task = root.takeTask();
+    pivots.addLast(new Pivot(state, new OpenPivots.Pivot(task, List.of(), List.of(), 0)));
+    return startAssignment(pivots.getLast(), task);
+  }
+
+  @GuardedBy("this")
   private void reportFinishedPivots() {
-    while (!pivots.isEmpty()
-        && pivots.getFirst().runningCount == 0
-        && pivots.getFirst().splits.isEmpty()) {
-      listener.reportPivot(pivots.removeFirst().route, pivots.size() + root.countTasks());
+    while (!pivots.isEmpty() && pivots.getFirst().createView().readRemainder().isFinished()) {
+      listener.reportPivot(pivots.removeFirst().root.route());
       notifyAll();
     }
   }
 
-  private static Assignment startAssignment(Pivot pivot, RegionTask task) {
-    pivot.runningCount++;
-    return new Assignment(pivot, task, pivot.splitCount < MAX_BALANCING_SPLIT_COUNT);
+  private Assignment startAssignment(Pivot pivot, RegionTask task) {
+    boolean hasPivotRoute = task.route().equals(pivot.root.route());
+    TaskProgress progress =
+        new TaskProgress(
+            task,
+            rowCount -> {
+              finishedTaskCount.incrementAndGet();
+              pivot.finishedRowCount.addAndGet(hasPivotRoute ? rowCount : 0);
+              listener.reportProgress(root.getPlannedCount());
+            });
+    pivot.runningTasks.add(progress);
+    return new Assignment(pivot, progress, pivot.splitCount < MAX_BALANCING_SPLIT_COUNT);
   }
 
-  private synchronized void finishAssignment(Pivot pivot, @Nullable RegionSplit heavyRows) {
-    pivot.runningCount--;
+  private synchronized void finishAssignment(
+      Assignment assignment, @Nullable RegionSplit heavyRows) {
+    Pivot pivot = assignment.pivot;
+    pivot.runningTasks.remove(assignment.progress);
     if (heavyRows != null) {
       pivot.splits.addLast(heavyRows);
       pivot.splitCount++;
     }
+    finishedTaskCount.incrementAndGet();
+    publishPivots();
     notifyAll();
+  }
+
+  private synchronized void publishPivots() {
+    views = pivots.stream().map(Pivot::createView).toList();
   }
 }

@@ -3,8 +3,8 @@ package dev.keymine.engine.search.region.driver;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
 import dev.keymine.engine.search.region.round.RegionRounds;
-import dev.keymine.engine.search.region.round.RegionTask;
 import dev.keymine.engine.search.region.round.SetCollector;
+import dev.keymine.engine.search.state.RegionTask;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
 import dev.keymine.engine.shuffle.driver.RowSample;
@@ -60,7 +60,8 @@ public final class RegionSearch {
     ColumnSet path = state.space.computeClosure(lhs);
     PairRegion region = new PairRegion(path, empty, empty, state.cover.getRhs().minus(path), 0);
     // A region without branches leaves no split.
-    var _ = wide.searchTask(new RegionTask(region, lhs, List.of()), /* balanced= */ true);
+    RegionTask task = new RegionTask(region, lhs, List.of());
+    var _ = wide.searchTask(task, /* balanced= */ true, new TaskProgress(task, _ -> {}));
   }
 
   /**
@@ -75,10 +76,11 @@ public final class RegionSearch {
     if (shuffler.chooseReducerCount((double) session.rowCount, tableBytes) > 1
         || tableBytes > shuffler.getWaveCapacityBytes()
         || state.pairScope != null) {
-      return new RegionScheduler(createSplit(root.get()), wide::searchTask, listener)
+      return new RegionScheduler(
+              state, root.get(), session.table.getDataId(), wide::searchTask, listener)
           .searchPivots(shuffler.countConcurrentShuffles());
     }
-    if (createSplit(root.get()).countTasks() == 0) {
+    if (RegionSplit.ofRoot(state, root.get()).countTasks() == 0) {
       return true;
     }
     // One reducer holds all rows, so a single shuffle serves every pivot.
@@ -91,7 +93,7 @@ public final class RegionSearch {
         new ShufflePlan(List.of(stream), new double[] {tableBytes}, 1),
         rows -> {
           RegionScheduler.TaskSearch search =
-              (task, _) -> {
+              (task, _, _) -> {
                 try (RegionRounds rounds =
                     new RegionRounds(session, state, collector, task, input)) {
                   rounds.searchRows(rows);
@@ -100,7 +102,7 @@ public final class RegionSearch {
                 return null;
               };
           finished.set(
-              new RegionScheduler(createSplit(root.get()), search, listener)
+              new RegionScheduler(state, root.get(), /* encodingId= */ "", search, listener)
                   .searchPivots(countResidentSlots()));
         });
     return finished.get();
@@ -112,10 +114,5 @@ public final class RegionSearch {
             session.workers.getMaxThreadCount() / THREADS_PER_SLOT,
             session.workers.getMinMemoryBudget().totalBytes() / BYTES_PER_SLOT);
     return Math.max(MIN_RESIDENT_SLOT_COUNT, (int) count);
-  }
-
-  private RegionSplit createSplit(PairRegion root) {
-    return new RegionSplit(
-        state, new RegionTask(root, root.path(), List.of()), root.allowed().toArray());
   }
 }

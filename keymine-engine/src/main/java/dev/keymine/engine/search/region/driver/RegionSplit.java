@@ -1,6 +1,7 @@
 package dev.keymine.engine.search.region.driver;
 
-import dev.keymine.engine.search.region.round.RegionTask;
+import dev.keymine.engine.search.state.OpenPivots;
+import dev.keymine.engine.search.state.RegionTask;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.kernel.region.BranchPlanner.Branch;
 import dev.keymine.kernel.region.PairRegion;
@@ -12,14 +13,13 @@ final class RegionSplit {
   private static final double REPLAN_GROWTH = 1.25;
 
   private final SearchState state;
-  private final RegionTask whole;
-  private final int[] order;
 
   /** The region without the branches that have been handed out. */
-  private PairRegion rest;
+  private OpenPivots.Split remainder;
 
   private List<Branch> branches = List.of();
   private long plannedSetCount = -1;
+  private volatile int plannedCount;
 
   /**
    * The cover must refute every RHS of {@code whole} for its path alone.
@@ -28,9 +28,22 @@ final class RegionSplit {
    */
   RegionSplit(SearchState state, RegionTask whole, int[] order) {
     this.state = state;
-    this.whole = whole;
-    this.order = order;
-    rest = whole.region();
+    remainder = new OpenPivots.Split(whole, order);
+  }
+
+  /** Returns the split whose tasks are the pivots of {@code root}. */
+  static RegionSplit ofRoot(SearchState state, PairRegion root) {
+    return new RegionSplit(
+        state, new RegionTask(root, root.path(), List.of()), root.allowed().toArray());
+  }
+
+  /** Returns what {@link #countTasks} has last counted, less the taken tasks. Thread-safe. */
+  int getPlannedCount() {
+    return plannedCount;
+  }
+
+  OpenPivots.Split getRemainder() {
+    return remainder;
   }
 
   /** Returns the number of tasks that are left, which further agree sets may lower. */
@@ -38,7 +51,8 @@ final class RegionSplit {
     if (plannedSetCount < 0
         || (!branches.isEmpty() && state.getAddedSetCount() > REPLAN_GROWTH * plannedSetCount)) {
       long setCount = state.getAddedSetCount();
-      branches = state.planBranches(rest, order);
+      branches = state.planBranches(remainder.rest().region(), remainder.order());
+      plannedCount = branches.size();
       // Only now: after an interrupted plan, another slot must not take the region for finished.
       plannedSetCount = setCount;
     }
@@ -48,9 +62,15 @@ final class RegionSplit {
   /** Removes the next of the tasks that {@link #countTasks} has counted. */
   RegionTask takeTask() {
     Branch branch = branches.removeLast();
-    PairRegion region =
-        rest.requireColumn(state.space.closures().get(branch.column()), branch.rhs());
-    rest = rest.removeColumn(branch.column());
-    return new RegionTask(region, whole.route().with(branch.column()), whole.scope());
+    plannedCount = branches.size();
+    RegionTask rest = remainder.rest();
+    remainder =
+        new OpenPivots.Split(
+            new RegionTask(rest.region().removeColumn(branch.column()), rest.route(), rest.scope()),
+            remainder.order());
+    return new RegionTask(
+        rest.region().requireColumn(state.space.closures().get(branch.column()), branch.rhs()),
+        rest.route().with(branch.column()),
+        rest.scope());
   }
 }

@@ -5,11 +5,12 @@ import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
 import dev.keymine.engine.search.region.round.RegionRounds;
-import dev.keymine.engine.search.region.round.RegionTask;
 import dev.keymine.engine.search.region.round.SetCollector;
 import dev.keymine.engine.search.state.PairScope;
+import dev.keymine.engine.search.state.RegionTask;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
+import dev.keymine.engine.shuffle.driver.LoadedTask;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
@@ -27,6 +28,7 @@ import dev.keymine.rpc.Request;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -82,12 +84,13 @@ final class RegionTaskShuffler {
    * Searches {@code task}, and returns what is left for the rows of heavy values. Unless {@code
    * balanced}, a value is heavy only if no reducer could hold it. Thread-safe.
    */
-  @Nullable RegionSplit searchTask(RegionTask task, boolean balanced) {
-    return searchTask(task, balanced, /* refinementCount= */ 0);
+  @Nullable RegionSplit searchTask(RegionTask task, boolean balanced, TaskProgress progress) {
+    return searchTask(task, balanced, progress, /* refinementCount= */ 0);
   }
 
   /** {@code refinementCount} is the number of the task's filters that are on its own route. */
-  private @Nullable RegionSplit searchTask(RegionTask task, boolean balanced, int refinementCount) {
+  private @Nullable RegionSplit searchTask(
+      RegionTask task, boolean balanced, TaskProgress progress, int refinementCount) {
     PairScope scope =
         state.pairScope != null && state.pairScope.coversRegions() ? state.pairScope : null;
     if (scope != null && !scope.hasNewRows() && !needsOldPairs(task, scope)) {
@@ -96,7 +99,7 @@ final class RegionTaskShuffler {
     Plan plan = planShuffle(task, scope, /* tuples= */ null, balanced);
     BucketFilter heavy = plan.heavyBuckets;
     if (heavy == null) {
-      shuffleRows(task, plan.shuffle);
+      shuffleRows(task, plan.shuffle, progress);
       return null;
     }
     RegionTask heavyTask = task.addFilter(heavy);
@@ -107,7 +110,7 @@ final class RegionTaskShuffler {
             heavyTask,
             plan.shuffle.selectBuckets(bucket -> heavy.selectedBuckets()[bucket]),
             scope)) {
-      shuffleRows(task, lightRows);
+      shuffleRows(task, lightRows, progress);
       return null;
     }
     double[] gains = measureSelectivity(heavyTask);
@@ -122,20 +125,20 @@ final class RegionTaskShuffler {
           && constants.hasLightValues()
           && refinementCount < MAX_REFINEMENT_COUNT) {
         // The next plan has another seed, and so separates those values from the heavy ones.
-        shuffleRows(task, lightRows);
-        return searchTask(heavyTask, balanced, refinementCount + 1);
+        shuffleRows(task, lightRows, progress);
+        return searchTask(heavyTask, balanced, progress, refinementCount + 1);
       }
       if (savesSplits(task.region(), constants.columns())) {
         session.statistics.addCount("constant_heavy_parts", 1);
-        shuffleRows(task, lightRows);
-        return searchConstantRows(heavyTask, constants.columns(), balanced);
+        shuffleRows(task, lightRows, progress);
+        return searchConstantRows(heavyTask, constants.columns(), balanced, progress);
       }
     }
     // Senders merge the rows of a narrow check, so it alone copes with a heavy value of a whole
     // LHS.
     if (!state.callExclusively(
         () -> narrow.decideItem(new Item(task.route(), task.region().rhs())))) {
-      shuffleRows(task, plan.shuffle);
+      shuffleRows(task, plan.shuffle, progress);
       return null;
     }
     PairRegion rest =
@@ -156,15 +159,15 @@ final class RegionTaskShuffler {
       Plan deduplicated = planShuffle(restTask, scope, tuples, balanced);
       if (deduplicated.heavyBuckets == null) {
         session.statistics.addCount("deduplicated_shuffles", 1);
-        shuffleRows(restTask, deduplicated.shuffle);
+        shuffleRows(restTask, deduplicated.shuffle, progress);
         return null;
       }
     }
     if (balanced && Arrays.stream(order).allMatch(bit -> gains[bit] < MIN_SPREADING_BITS)) {
-      return searchTask(task, /* balanced= */ false, refinementCount);
+      return searchTask(task, /* balanced= */ false, progress, refinementCount);
     }
     session.statistics.addCount("heavy_splits", 1);
-    shuffleRows(task, lightRows);
+    shuffleRows(task, lightRows, progress);
     return new RegionSplit(state, new RegionTask(rest, task.route(), heavyTask.scope()), order);
   }
 
@@ -202,7 +205,7 @@ final class RegionTaskShuffler {
    * violates that LHS with those columns, so they join the path, at no cost to a limit.
    */
   private @Nullable RegionSplit searchConstantRows(
-      RegionTask task, ColumnSet constants, boolean balanced) {
+      RegionTask task, ColumnSet constants, boolean balanced, TaskProgress progress) {
     PairRegion region = task.region();
     ColumnSet closure = state.space.computeClosure(constants);
     if (!closure.intersect(region.excluded()).isEmpty() || closure.containsAll(region.rhs())) {
@@ -218,7 +221,8 @@ final class RegionTaskShuffler {
                 region.extensionLimit()),
             task.route().union(constants),
             task.scope()),
-        balanced);
+        balanced,
+        progress);
   }
 
   /**
@@ -250,7 +254,8 @@ final class RegionTaskShuffler {
             reducerCount,
             createWrapper(scope.selectAllRows().scope(), /* spreadsRows= */ true),
             /* locateSplits= */ null,
-            ShufflePlan.Scheduling.SINGLE_BUCKETS));
+            ShufflePlan.Scheduling.SINGLE_BUCKETS),
+        _ -> {});
     return true;
   }
 
@@ -336,7 +341,11 @@ final class RegionTaskShuffler {
         anyHeavy ? new BucketFilter(stream.key(), heavy) : null);
   }
 
-  private void shuffleRows(RegionTask task, ShufflePlan plan) {
+  private void shuffleRows(RegionTask task, ShufflePlan plan, TaskProgress progress) {
+    shuffleRows(task, plan, progress.trackBuckets(task, plan));
+  }
+
+  private void shuffleRows(RegionTask task, ShufflePlan plan, Consumer<LoadedTask> finishTask) {
     session.statistics.addCount("wide_shuffles", 1);
     double rowCount =
         Arrays.stream(plan.bucketBytes()).sum()
@@ -356,7 +365,10 @@ final class RegionTaskShuffler {
             rounds.searchRows(rows);
             return rows;
           },
-          _ -> collector.flushSets());
+          rows -> {
+            collector.flushSets();
+            finishTask.accept(rows);
+          });
     }
   }
 

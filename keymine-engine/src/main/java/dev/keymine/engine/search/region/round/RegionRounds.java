@@ -12,6 +12,7 @@ import dev.keymine.engine.search.region.protocol.FeedPosition;
 import dev.keymine.engine.search.region.protocol.SetReports;
 import dev.keymine.engine.search.region.protocol.SyncSets;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
+import dev.keymine.engine.search.state.RegionTask;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.shuffle.driver.LoadedTask;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;

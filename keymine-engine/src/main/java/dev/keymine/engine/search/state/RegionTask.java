@@ -1,4 +1,4 @@
-package dev.keymine.engine.search.region.round;
+package dev.keymine.engine.search.state;
 
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.kernel.region.PairRegion;
