@@ -63,7 +63,7 @@ class FrequentTuplesPropertyTest {
   @Test
   void matchesReferenceWithDefaultThresholds() {
     SeedRunner.checkSeeds(
-        6,
+        18,
         root,
         (random, directory) ->
             checkNights(
