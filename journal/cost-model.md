@@ -24,7 +24,7 @@ We use Knuth's estimator on the tree of plans. A walk takes one sampled row, com
 | `skewed`, `random_bits` | 126,000 and 71,100 | 0 and 3 | Not run |
 
 It is within a factor of 6 on dense columns once the cover has the close pairs, and up to 60 times too high on sparse ones. It separates the tables that need witnesses by orders of magnitude, so their share
-is only 1/32. A full estimate took 20 to 350 ms without the startup cache. The walks therefore stop once their sum answers the question, and a table gets one for each 4,096 rows.
+is only 1/256. At 1/32 they still took 0.8 to 1.7 s on the identifiers, for no gain. A full estimate took 20 to 350 ms without the startup cache. The walks therefore stop once their sum answers the question, and a table gets one for each 4,096 rows.
 
 ## What the estimate cannot do
 

@@ -75,14 +75,19 @@ final class CandidateCounter {
     for (double rowCount = firstRowCount; !promising.isEmpty(); rowCount *= STEP_GROWTH_FACTOR) {
       countLocally(promising, rowCount);
       double growth = maxRowCount / rowCount;
-      boolean hasMoreRows = rowCount < session.rowCount;
       promising =
           promising.stream()
-              .filter(each ->
-                  (growth > 2 && each.getMaxCount() * growth > limit)
-                      || (hasMoreRows && columns.hasLocalSparseViolations(each.getCandidate())))
+              .filter(each -> growth > 2 && each.getMaxCount() * growth > limit)
               .toList();
       candidates.forEach(CandidateCounts::clearCounts);
+    }
+    List<CandidateCounts> sparse =
+        candidates.stream()
+            .filter(each -> columns.hasLocalSparseViolations(each.getCandidate()))
+            .toList();
+    if (!sparse.isEmpty() && firstRowCount < session.rowCount) {
+      countLocally(sparse, (double) session.rowCount);
+      sparse.forEach(CandidateCounts::clearCounts);
     }
   }
 

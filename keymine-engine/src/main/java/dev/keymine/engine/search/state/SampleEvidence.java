@@ -18,6 +18,11 @@ public final class SampleEvidence {
   /** This many pairs reveal a violation rate of 1%. */
   private static final int MAX_COMPARED_PAIR_COUNT = 512;
 
+  /** A wide table compares fewer pairs, but at least {@link #MIN_COMPARED_PAIR_COUNT}. */
+  private static final int MAX_COMPARED_CODE_COUNT = 1 << 15;
+
+  private static final int MIN_COMPARED_PAIR_COUNT = 64;
+
   private final JobContext job;
   private final EncodedTable table;
   private final SearchSpace space;
@@ -81,7 +86,12 @@ public final class SampleEvidence {
     Frequencies frequencies =
         sample.countValues(space.getRepresentatives(lhs, table.getEncoding()));
     int uniformRepeatCount = sample.getRowCount() - frequencies.distinctCount();
-    int[] firstRows = new int[Math.min(uniformRepeatCount, MAX_COMPARED_PAIR_COUNT)];
+    int maxPairCount =
+        Math.clamp(
+            MAX_COMPARED_CODE_COUNT / space.getBitCount(),
+            MIN_COMPARED_PAIR_COUNT,
+            MAX_COMPARED_PAIR_COUNT);
+    int[] firstRows = new int[Math.min(uniformRepeatCount, maxPairCount)];
     int[] secondRows = new int[firstRows.length];
     int pairCount = 0;
     for (int row = sample.getRowCount() - 1; pairCount < firstRows.length; row--) {

@@ -48,7 +48,7 @@ public final class MaximalWitnessSearch {
   private static final int ROUND_GROWTH = 4;
 
   /** Small, since the regions learn as they run, and so cost less than a weak cover suggests. */
-  private static final double BUDGET_SHARE = 1.0 / 32;
+  private static final double BUDGET_SHARE = 1.0 / 256;
 
   /**
    * The plans that the first close pair of an RHS saves, which the estimate of the regions does not
