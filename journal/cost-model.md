@@ -34,6 +34,7 @@ is only 1/256. At 1/32 they still took 0.8 to 1.7 s on the identifiers, for no g
   square of the share that has held, they run 29 and 33.
 - **It is too low on tiny tables with long candidates.** Without a term for their plans, `diagonal` went to the regions and took 3.3 s instead of 2.1.
 
+- **It ends the witnesses just before they converge.** On `random_bits`, they stopped at the last RHS, and the job took 2.9 s instead of 1.8. An RHS without candidates therefore earns a credit too.
 - **It can be far too low.** We first left out any safeguard, since an interruption loses the running pivots. On 600 flags of 3 rows each, the pilot's 8 queries then cost more than their credit, the estimate was 6 million units,
   and the regions had not finished after 20 s, in some runs. The credit now grows with the square of the columns, which fixed that table, and `StallGuard` covers the next one.
 

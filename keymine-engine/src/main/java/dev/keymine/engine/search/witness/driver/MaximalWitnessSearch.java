@@ -56,6 +56,9 @@ public final class MaximalWitnessSearch {
    */
   private static final double CLOSE_PAIR_YIELD_WORK = 400_000;
 
+  /** An RHS whose close pairs have left no candidate shows that the search converges. */
+  private static final double FINISHED_RHS_YIELD_WORK = 2 * CLOSE_PAIR_YIELD_WORK;
+
   /** What a query costs the driver, whatever the rows. */
   private static final double DRAW_WORK = 5000;
 
@@ -195,9 +198,11 @@ public final class MaximalWitnessSearch {
         !targets.isEmpty() && !isOverdue.getAsBoolean();
         count *= ROUND_GROWTH) {
       count = Math.min(count, Math.max(MIN_ROUND_QUERY_COUNT, targets.size()));
+      count = Math.min(count, MAX_MISS_COUNT * targets.size());
+      int minCount = Math.min(count, PILOT_QUERY_COUNT);
       if (!budget.canSpend(count * queryWork)) {
         count = Math.min(count, (int) (budget.getRemainingWork() / queryWork));
-        if (count < PILOT_QUERY_COUNT) {
+        if (count < minCount) {
           suspended = true;
           break;
         }
@@ -220,6 +225,7 @@ public final class MaximalWitnessSearch {
           drawable.remove(target);
           if (pass == 0) {
             targets.remove(target);
+            budget.addYield(target.closeCount > 0 ? FINISHED_RHS_YIELD_WORK : 0);
           }
         }
       }
