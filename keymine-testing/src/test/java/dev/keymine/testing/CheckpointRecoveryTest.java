@@ -78,7 +78,7 @@ class CheckpointRecoveryTest {
   private final Set<String> holderIds = ConcurrentHashMap.newKeySet();
 
   private final Set<Long> stallingEntryIds = ConcurrentHashMap.newKeySet();
-  private final CompletableFuture<Boolean> testEnd = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
   private volatile Map<String, String> hostsByWorkerId = Map.of();
   private volatile Thread firstDriver = new Thread();
 
@@ -92,7 +92,7 @@ class CheckpointRecoveryTest {
   @AfterEach
   void stopCluster() throws InterruptedException {
     firstDriver.interrupt();
-    testEnd.complete(true);
+    stallEnd.complete(true);
     firstDriver.join();
     cluster.close();
   }
@@ -313,7 +313,8 @@ class CheckpointRecoveryTest {
     if (isFirstDriver
         && !(message.request() instanceof Append)
         && (!stallingEntryIds.isEmpty() || message.request() instanceof EnumerateRegion)) {
-      var _ = Futures.await(testEnd.copy());
+      var _ = Futures.await(stallEnd.copy());
+      throw FaultyNetwork.createFailure(message);
     }
     return cluster.network.deliverMessage(message);
   }
@@ -321,6 +322,8 @@ class CheckpointRecoveryTest {
   private void stopFirstDriver() throws InterruptedException {
     firstDriver.interrupt();
     firstDriver.join();
+    // Its last notifications may still be sent, and would keep a restarting worker busy.
+    stallEnd.complete(true);
     waitUntil(
         "no append is active",
         () ->
