@@ -2,6 +2,7 @@ package dev.keymine.kernel.region;
 
 import dev.keymine.common.Hashes;
 import dev.keymine.kernel.record.CodeSource;
+import dev.keymine.kernel.record.RecordLayout;
 import java.util.Arrays;
 
 /**
@@ -12,6 +13,9 @@ import java.util.Arrays;
 final class BitPlanes {
   static final int TILE_WORD_COUNT = SearchKernel.BLOCK_WORD_COUNT;
   static final int TILE_SIZE = TILE_WORD_COUNT * Long.SIZE;
+
+  /** The rows that are scored against a tile at once. */
+  static final int BLOCK_SIZE = Long.SIZE;
 
   /** Longer codes are hashed to this many bits. */
   static final int SLOT_BITS = 8;
@@ -24,93 +28,195 @@ final class BitPlanes {
   /** The planes, one after another. */
   long[] words = new long[2 * TILE_WORD_COUNT];
 
-  /** By input of the filter and by row, the index of its plane. */
-  char[][] inputs = {};
+  /** For each input of the filter, the planes of the rows of one block. */
+  char[] blockPlanes = {};
 
+  // Where those of each kind of input end.
   int additionEnd;
   int ruleEnd;
   int inputEnd;
 
-  /** The same by source, after those of the two constant inputs. */
+  /** By source, after the two constant inputs, and by row, the index of its plane. */
   private char[][] planesBySource = new char[2][0];
 
-  private int sourceEnd;
+  /** By source, its first plane. */
+  private int[] firstPlanes = {};
+
+  private int[] inputs = {};
+  private int sourceCount;
   private final long[] codes = new long[TILE_SIZE];
+
+  /** One word of the record of each row of a tile, which has the codes of several sources. */
+  private final long[] recordWords = new long[TILE_SIZE];
 
   /** By slot of an exact source, the only code that has its plane, or -1. */
   private final long[] slotCodes = new long[1 << SLOT_BITS];
 
-  /** Returns the offset in {@link #words} of the rows that agree with {@code row} on an input. */
-  int findPlane(int input, int row) {
-    return inputs[input][row] * TILE_WORD_COUNT;
-  }
-
   /** Finds the planes of the first {@code size} of {@code rows}. */
   void loadRows(ScoreFilter filter, RecordArray records, int[] rows, int size) {
-    sourceEnd = filter.sources.size() - ScoreFilter.NO_PAIRS;
-    if (planesBySource.length < sourceEnd || planesBySource[0].length < size) {
+    sourceCount = filter.sources.size();
+    if (firstPlanes.length <= sourceCount || planesBySource[0].length < size) {
+      firstPlanes = new int[Math.max(sourceCount + 1, firstPlanes.length)];
       planesBySource =
-          new char[Math.max(sourceEnd, planesBySource.length)]
+          new char[firstPlanes.length - ScoreFilter.NO_PAIRS]
               [Math.max(planesBySource[0].length, Integer.highestOneBit(2 * size - 1))];
-      Arrays.fill(planesBySource[ScoreFilter.ALL_PAIRS - ScoreFilter.NO_PAIRS], (char) FULL_PLANE);
+      Arrays.fill(getPlanes(ScoreFilter.ALL_PAIRS), (char) FULL_PLANE);
     }
-    int planeCount = FULL_PLANE + 1;
-    for (int i = 0; i < filter.sources.size(); i++) {
-      planeCount +=
-          findPlanes(
-              filter.sources.get(i),
-              records,
-              rows,
-              size,
-              planeCount,
-              planesBySource[i - ScoreFilter.NO_PAIRS]);
+    firstPlanes[0] = FULL_PLANE + 1;
+    for (int i = 0; i < sourceCount; i++) {
+      int codeBits = records.comparator.getCodeBits(filter.sources.get(i).column());
+      firstPlanes[i + 1] = firstPlanes[i] + (1 << Math.min(codeBits, SLOT_BITS));
     }
-    if (words.length < planeCount * TILE_WORD_COUNT) {
-      words = new long[planeCount * TILE_WORD_COUNT];
+    for (int start = 0; start < size; start += TILE_SIZE) {
+      findSlots(filter, records, rows, start, Math.min(TILE_SIZE, size - start));
     }
-    additionEnd = filter.additionEnd;
-    ruleEnd = filter.ruleEnd;
-    inputEnd = filter.inputs.length;
-    inputs = inputs.length < inputEnd ? new char[inputEnd][] : inputs;
-    for (int i = 0; i < inputEnd; i++) {
-      inputs[i] = planesBySource[filter.inputs[i] - ScoreFilter.NO_PAIRS];
+    for (int i = 0; i < sourceCount; i++) {
+      ScoreFilter.Source source = filter.sources.get(i);
+      if (needsCodes(source, records.comparator)) {
+        findPlanes(source, records, rows, size, firstPlanes[i], getPlanes(i));
+      }
+    }
+    if (words.length < firstPlanes[sourceCount] * TILE_WORD_COUNT) {
+      words = new long[firstPlanes[sourceCount] * TILE_WORD_COUNT];
+    }
+    inputs = filter.inputs;
+    additionEnd = filter.additionEnd * BLOCK_SIZE;
+    ruleEnd = filter.ruleEnd * BLOCK_SIZE;
+    inputEnd = inputs.length * BLOCK_SIZE;
+    if (blockPlanes.length < inputEnd) {
+      blockPlanes = new char[inputEnd];
+    }
+  }
+
+  /**
+   * Fills {@link #blockPlanes} for the rows from {@code start}, the first of a block, to {@code
+   * end}.
+   */
+  void selectBlock(int start, int end) {
+    for (int i = 0; i < inputs.length; i++) {
+      System.arraycopy(getPlanes(inputs[i]), start, blockPlanes, i * BLOCK_SIZE, end - start);
     }
   }
 
   /** Fills the planes, which must be empty, with the rows from {@code start} to {@code end}. */
   void fillTile(int start, int end) {
-    long[] planes = words;
-    for (int source = ScoreFilter.ALL_PAIRS - ScoreFilter.NO_PAIRS + 1;
-        source < sourceEnd;
-        source++) {
-      char[] indexes = planesBySource[source];
-      for (int i = 0; i < end - start; i++) {
-        planes[indexes[start + i] * TILE_WORD_COUNT + (i >>> 6)] |= 1L << i;
-      }
+    for (int source = 0; source < sourceCount; source += 3) {
+      addRows(
+          words,
+          getPlanes(source),
+          getPlanes(Math.min(source + 1, sourceCount - 1)),
+          getPlanes(Math.min(source + 2, sourceCount - 1)),
+          start,
+          end);
     }
     for (int w = 0; w < TILE_WORD_COUNT; w++) {
       int count = end - start - w * Long.SIZE;
-      planes[EMPTY_PLANE * TILE_WORD_COUNT + w] = 0;
-      planes[FULL_PLANE * TILE_WORD_COUNT + w] =
+      words[EMPTY_PLANE * TILE_WORD_COUNT + w] = 0;
+      words[FULL_PLANE * TILE_WORD_COUNT + w] =
           count >= Long.SIZE ? -1 : (1L << Math.max(0, count)) - 1;
     }
   }
 
   /** Reverts {@link #fillTile}. */
   void clearTile(int start, int end) {
-    long[] planes = words;
-    for (int source = ScoreFilter.ALL_PAIRS - ScoreFilter.NO_PAIRS + 1;
-        source < sourceEnd;
-        source++) {
-      char[] indexes = planesBySource[source];
-      for (int i = 0; i < end - start; i++) {
-        planes[indexes[start + i] * TILE_WORD_COUNT + (i >>> 6)] = 0;
+    for (int source = 0; source < sourceCount; source++) {
+      if (firstPlanes[source + 1] - firstPlanes[source] <= end - start) {
+        Arrays.fill(
+            words,
+            firstPlanes[source] * TILE_WORD_COUNT,
+            firstPlanes[source + 1] * TILE_WORD_COUNT,
+            0);
+      } else {
+        removeRows(words, getPlanes(source), start, end);
       }
     }
   }
 
-  /** Writes each row's plane, from {@code firstPlane} on, and returns the number of planes. */
-  private int findPlanes(
+  private char[] getPlanes(int input) {
+    return planesBySource[input - ScoreFilter.NO_PAIRS];
+  }
+
+  /** Takes three sources, since most updates of one wait for the previous update of that word. */
+  private static void addRows(
+      long[] planes, char[] first, char[] second, char[] third, int start, int end) {
+    for (int i = start; i < end; i++) {
+      int word = i >>> 6 & (TILE_WORD_COUNT - 1);
+      planes[first[i] * TILE_WORD_COUNT + word] |= 1L << i;
+      planes[second[i] * TILE_WORD_COUNT + word] |= 1L << i;
+      planes[third[i] * TILE_WORD_COUNT + word] |= 1L << i;
+    }
+  }
+
+  private static void removeRows(long[] planes, char[] indexes, int start, int end) {
+    for (int i = start; i < end; i++) {
+      planes[indexes[i] * TILE_WORD_COUNT + (i >>> 6 & (TILE_WORD_COUNT - 1))] = 0;
+    }
+  }
+
+  /** Returns whether the planes of {@code source} depend on more than one word of each record. */
+  private static boolean needsCodes(ScoreFilter.Source source, RowComparator comparator) {
+    int codeBits = comparator.getCodeBits(source.column());
+    return comparator.nullsDistinct
+        || (source.exact() && codeBits > SLOT_BITS)
+        || comparator.getOffset(source.column()) % Long.SIZE + codeBits > Long.SIZE;
+  }
+
+  /** Writes the planes of the other sources for {@code count} rows, reading each word only once. */
+  private void findSlots(
+      ScoreFilter filter, RecordArray records, int[] rows, int start, int count) {
+    int loadedWord = -1;
+    for (int i : filter.sourceOrder) {
+      ScoreFilter.Source source = filter.sources.get(i);
+      if (needsCodes(source, records.comparator)) {
+        continue;
+      }
+      int offset = records.comparator.getOffset(source.column());
+      int codeBits = records.comparator.getCodeBits(source.column());
+      if (offset / Long.SIZE != loadedWord) {
+        loadedWord = offset / Long.SIZE;
+        gatherWords(records.words, rows, start, count, loadedWord, recordWords);
+      }
+      char[] target = getPlanes(i);
+      if (codeBits > SLOT_BITS) {
+        hashSlots(
+            recordWords,
+            count,
+            RecordLayout.createMask(codeBits),
+            offset,
+            firstPlanes[i],
+            target,
+            start);
+      } else {
+        extractSlots(
+            recordWords, count, (1 << codeBits) - 1, offset, firstPlanes[i], target, start);
+      }
+    }
+  }
+
+  private static void gatherWords(
+      long[] records, int[] rows, int start, int count, int word, long[] target) {
+    for (int i = 0; i < count; i++) {
+      target[i] = records[rows[start + i] + word];
+    }
+  }
+
+  private static void extractSlots(
+      long[] words, int count, int mask, int shift, int firstPlane, char[] target, int start) {
+    for (int i = 0; i < count; i++) {
+      target[start + i] = (char) (firstPlane + ((int) (words[i] >>> shift) & mask));
+    }
+  }
+
+  private static void hashSlots(
+      long[] words, int count, long mask, int shift, int firstPlane, char[] target, int start) {
+    for (int i = 0; i < count; i++) {
+      target[start + i] =
+          (char) (firstPlane + (((words[i] >>> shift & mask) * Hashes.MULTIPLIER) >>> -SLOT_BITS));
+    }
+  }
+
+  /** Writes each row's plane, from {@code firstPlane} on. */
+  private void findPlanes(
       ScoreFilter.Source source,
       RecordArray records,
       int[] rows,
@@ -139,6 +245,5 @@ final class BitPlanes {
         target[start + i] = codes[i] == CodeSource.NULL_CODE ? EMPTY_PLANE : target[start + i];
       }
     }
-    return 1 << Math.min(codeBits, SLOT_BITS);
   }
 }

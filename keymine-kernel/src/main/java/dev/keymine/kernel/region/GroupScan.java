@@ -75,7 +75,7 @@ final class GroupScan {
    * Reduces the partners to the rows that differ from the first on {@code rhs}, if those are few.
    */
   void selectPartners(ColumnSet rhs) {
-    if (end - start < MIN_COMPARED_SIZE) {
+    if (end - start < MIN_COMPARED_SIZE || !records.comparator.canAgree(rhs)) {
       return;
     }
     int trialCount = end - start < MIN_RETRIED_SIZE ? 1 : MAX_TRIAL_COUNT;

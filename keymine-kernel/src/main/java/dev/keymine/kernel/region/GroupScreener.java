@@ -6,9 +6,7 @@ import java.util.Arrays;
 
 /** One thread's application of {@link PairScreen}s to groups, one tile of rows after another. */
 final class GroupScreener {
-  /** The kernel scores this many rows against a tile in one call. */
-  private static final int BLOCK_SIZE = Long.SIZE;
-
+  private static final int BLOCK_SIZE = BitPlanes.BLOCK_SIZE;
   private static final int MASK_COUNT = BLOCK_SIZE * BitPlanes.TILE_WORD_COUNT;
 
   /** The usual code of a column is the majority of this many rows. */
@@ -158,6 +156,7 @@ final class GroupScreener {
    * the number of {@link #maskIndexes}, which list the words that are not zero.
    */
   private int scoreBlock(int start, int end, int tile, int tileEnd) {
+    planes.selectBlock(start, end);
     int firstWord = Math.max(0, start - tile) / Long.SIZE;
     int endWord = Math.ceilDiv(tileEnd - tile, Long.SIZE);
     for (int threshold = 0, from = start; from < end; threshold++) {
@@ -207,8 +206,15 @@ final class GroupScreener {
   }
 
   private void flushPairs(PairScreen screen, RecordArray records, PlanNode node) {
-    records.comparePairs(pairs, 0);
-    int count = screen.patterns.listOpenPairs(pairs, openIndexes);
+    // The filter compares the open pairs again, so only the columns of the table must be exact.
+    long unknownColumns = records.comparator.trailingColumns;
+    if (screen.patterns.hasAnyColumn(unknownColumns)) {
+      unknownColumns = 0;
+      records.comparePairs(pairs, 0);
+    } else {
+      records.comparator.compareLeadingColumns(records.words, pairs, 0);
+    }
+    int count = screen.patterns.listOpenPairs(pairs, unknownColumns, openIndexes);
     long[] source = pairs.words[pairs.words.length - 1];
     for (int start = 0; start < count; start += PairFilter.MAX_ADDED_COUNT) {
       int end = Math.min(count, start + PairFilter.MAX_ADDED_COUNT);

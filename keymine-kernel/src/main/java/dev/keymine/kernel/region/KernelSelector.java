@@ -1,11 +1,7 @@
 package dev.keymine.kernel.region;
 
 import dev.keymine.common.Futures;
-import dev.keymine.common.Hashes;
-import dev.keymine.kernel.record.RecordLayout;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,8 +20,6 @@ public final class KernelSelector {
   private static final int MIN_THREAD_COUNT = 8;
   private static final long MIN_WORK_COUNT = 30_000_000;
 
-  private static final int SET_COUNT = 203;
-  private static final int RECORD_COUNT = 64;
   private static final int CALLS_PER_TRIAL = 64;
 
   /** A processor without the needed instructions never wins a trial. */
@@ -100,7 +94,7 @@ public final class KernelSelector {
       return;
     }
 
-    List<ObjIntConsumer<SearchKernel>> slowCalls = createCalls();
+    List<ObjIntConsumer<SearchKernel>> slowCalls = new KernelTrials().listCalls();
     for (int trial = 0; trial < MAX_TRIAL_COUNT && !slowCalls.isEmpty(); trial++) {
       slowCalls.removeIf(call -> measureNanos(call, vector) < measureNanos(call, kernel));
       // The compiler may have a backlog.
@@ -120,76 +114,5 @@ public final class KernelSelector {
       minNanos = i % 2 == 0 ? Math.min(minNanos, System.nanoTime() - startNanos) : minNanos;
     }
     return minNanos;
-  }
-
-  /** Odd indexes compare packed records. */
-  private static ObjIntConsumer<SearchKernel> createComparison(int blockCount, long[] rows) {
-    int wordCount = blockCount * SearchKernel.BLOCK_WORD_COUNT;
-    long[] records = new long[RECORD_COUNT + wordCount];
-    int[] codeBits = new int[wordCount];
-    Arrays.fill(codeBits, Long.SIZE);
-    RecordLayout layout = RecordLayout.create(0, new int[wordCount], codeBits);
-    long columns = RecordLayout.createMask(wordCount);
-    FieldMasks[] masks = {
-      FieldMasks.create(layout, 0, columns, columns, /* aligned= */ true),
-      FieldMasks.create(layout, 0, columns, columns, /* aligned= */ false)
-    };
-    long[] sets = new long[SET_COUNT];
-    return (kernel, i) -> kernel.comparePairs(records, rows, 0, SET_COUNT, masks[i % 2], sets);
-  }
-
-  /** Returns a call of each kernel. Even indexes give equal work, and odd ones the other paths. */
-  private static List<ObjIntConsumer<SearchKernel>> createCalls() {
-    long[] sets = new long[SET_COUNT];
-    long[] rows = new long[SET_COUNT];
-    for (int i = 0; i < SET_COUNT; i++) {
-      sets[i] = Hashes.mixBits(i) << 1;
-      rows[i] = i % RECORD_COUNT;
-    }
-    long[][] target = new long[2][SET_COUNT];
-    long[][][] sources = {{sets}, {sets, rows}};
-    long[] pairs = new long[RECORD_COUNT * RECORD_COUNT];
-    BitPlanes planes = new BitPlanes();
-    planes.additionEnd = 4 * ScoreFilter.STEP_SIZE;
-    planes.ruleEnd = planes.additionEnd + 2 * ScoreFilter.STEP_SIZE;
-    planes.inputEnd = planes.ruleEnd + 2;
-    planes.inputs = new char[planes.inputEnd][Long.SIZE];
-    int[] groupRows = new int[2 * RECORD_COUNT];
-    SearchKernel.Filter filter = new SearchKernel.Filter(2, 2, 1);
-    return new ArrayList<>(
-        List.of(
-            createComparison(1, rows),
-            createComparison(2, rows),
-            createComparison(5, rows),
-            (kernel, i) ->
-                kernel.listPairs(
-                    groupRows, 0, 1 + i / 2, 0, i % 2 == 0 ? RECORD_COUNT : 2 + i / 2, pairs, 0),
-            (kernel, i) ->
-                kernel.uniteDifferences(
-                    sets,
-                    groupRows,
-                    0,
-                    i % 2 == 0 ? RECORD_COUNT : 2 + i / 2,
-                    i % 2 == 0 ? RECORD_COUNT : i,
-                    target[0]),
-            (kernel, i) ->
-                kernel.retainPairs(
-                    target[0], target[1], 0, i % 2 == 0 ? 2 * RECORD_COUNT : i / 2, filter, 2),
-            (kernel, _) ->
-                kernel.scorePairs(
-                    planes, 0, Long.SIZE / 4, 1, 0, BitPlanes.TILE_WORD_COUNT, target[1]),
-            (kernel, i) ->
-                kernel.copyMatching(
-                    sources[i % 2], 0, i % 4 == 3 ? i : SET_COUNT, filter, target, 0),
-            (kernel, i) ->
-                target[0][0] =
-                    kernel.findRefuter(
-                        sets, 0, i % 4 == 3 ? i : SET_COUNT, i % 2 == 0 ? -1 : sets[i], 1),
-            (kernel, i) ->
-                target[0][0] =
-                    kernel.removeRefuted(sets, sets, 0, i % 4 == 3 ? i : SET_COUNT, 1, 1L << i % 2),
-            (kernel, i) ->
-                kernel.retainRefuters(
-                    target[0], target[1], 0, i % 2 == 0 ? SET_COUNT : i, 1, 2, 0)));
   }
 }

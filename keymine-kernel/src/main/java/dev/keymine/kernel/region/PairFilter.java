@@ -1,6 +1,5 @@
 package dev.keymine.kernel.region;
 
-import dev.keymine.lattice.ColumnSet;
 import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +27,7 @@ final class PairFilter {
   /** The cursors of the pairs that no link leads on from. */
   private final long[] stoppedCursors;
 
+  private int cursorCount;
   private int stoppedCount;
   private PlanTree tree;
   private int partition;
@@ -101,7 +101,7 @@ final class PairFilter {
   void flushPairs() {
     finishRun();
     long[] table = tree.getTable();
-    for (int count = pairs.size; count > 0; ) {
+    for (int count = removeStopped(cursorCount); count > 0; ) {
       count =
           removeStopped(
               wordCount == 1
@@ -113,12 +113,13 @@ final class PairFilter {
       addPendingPairs();
     }
     pairs.size = 0;
+    cursorCount = 0;
     runStart = 0;
   }
 
   private void startRun(PlanNode node) {
     finishRun();
-    if (pairs.size >= BATCH_SIZE / 4 || !node.tree.equals(tree)) {
+    if (pairs.size >= BATCH_SIZE / 2 || !node.tree.equals(tree)) {
       flushPairs();
       tree = node.tree;
     }
@@ -132,30 +133,44 @@ final class PairFilter {
       return;
     }
     pairCount += pairs.size - runStart;
-    records.comparePairs(pairs, runStart);
-    PairRegion region = node.plan.region();
-    if (wordCount == 1) {
-      long path = region.path().words()[0];
-      SearchKernel.Filter filter =
-          new SearchKernel.Filter(path, path | region.excluded().words()[0], node.rhs.words()[0]);
-      pairs.size =
-          round
-              .kernels
-              .getKernel()
-              .retainPairs(
-                  pairs.words[0],
-                  getRows(),
-                  runStart,
-                  pairs.size,
-                  filter,
-                  node.requiredColumns.words()[0]);
+    RowComparator comparator = records.comparator;
+    comparator.compareLeadingColumns(records.words, pairs, runStart);
+    if (comparator.trailingColumns != 0) {
+      retainPairs(node.filter.ignoreAgreement(comparator.trailingColumns));
+      comparator.compareTrailingColumns(records.words, pairs, runStart);
     }
-    long link = (long) node.offset << 32;
-    for (int i = runStart; i < pairs.size; i++) {
-      cursors[i] = link | i;
+    retainPairs(node.filter);
+    if (wordCount == 1) {
+      cursorCount = followFirstLinks(tree.getTable(), node.offset, pairs.words[0]);
+      VarHandle.acquireFence();
+    } else {
+      for (int i = runStart; i < pairs.size; i++) {
+        cursors[cursorCount++] = (long) node.offset << 32 | i;
+      }
     }
     runStart = pairs.size;
     runNode = null;
+  }
+
+  private void retainPairs(SetFilter filter) {
+    pairs.size =
+        round
+            .kernels
+            .getKernel()
+            .copyMatching(pairs.words, runStart, pairs.size, filter, pairs.words, runStart);
+  }
+
+  /** As {@link #followLinks}, for the pairs of the run. */
+  private int followFirstLinks(long[] table, int offset, long[] sets) {
+    long[] target = cursors;
+    int count = cursorCount;
+    long columns = table[offset];
+    for (int i = runStart, end = pairs.size; i < end; i++) {
+      int entry = findEntry(offset, columns, sets[i]);
+      target[count] = table[entry] << 32 | i;
+      count += countMatch(table, entry, sets[i]);
+    }
+    return count;
   }
 
   /** Moves each pair one node down, and returns how many remain. */
@@ -165,16 +180,23 @@ final class PairFilter {
       long cursor = cursors[i];
       long set = sets[(int) cursor];
       int offset = (int) (cursor >>> 32);
-      long columns = table[offset];
-      long keyed = set | SetBuffer.KEY_SET;
-      int rank = Long.bitCount(columns >>> ~Long.numberOfLeadingZeros(keyed & columns));
-      int entry = offset + 3 * rank;
+      int entry = findEntry(offset, table[offset], set);
       cursors[count] = table[entry] << 32 | (cursor & 0xFFFFFFFFL);
-      count +=
-          -(Long.bitCount(table[entry - 2] & ~set) * Long.bitCount(table[entry - 1] & keyed))
-              >>> 31;
+      count += countMatch(table, entry, set);
     }
     return count;
+  }
+
+  /** Returns the link of the first of a node's branch {@code columns} that {@code set} has. */
+  private static int findEntry(int offset, long columns, long set) {
+    long agreeing = (set | SetBuffer.KEY_SET) & columns;
+    return offset + 3 * Long.bitCount(columns >>> ~Long.numberOfLeadingZeros(agreeing));
+  }
+
+  /** Returns 1 if {@code set} is to follow the link at {@code entry}, and otherwise 0. */
+  private static int countMatch(long[] table, int entry, long set) {
+    int differingCount = Long.bitCount(table[entry - 2] & ~set);
+    return -(differingCount * Long.bitCount(table[entry - 1] & (set | SetBuffer.KEY_SET))) >>> 31;
   }
 
   private int followWideLinks(long[] table, int size) {
@@ -220,33 +242,25 @@ final class PairFilter {
   }
 
   private void addPendingPairs() {
-    int count = 0;
-    for (int i = 0; i < stoppedCount; i++) {
-      long cursor = stoppedCursors[i];
-      stoppedCursors[count] = cursor;
-      PlanNode node = tree.getNode(~(int) (cursor >> 32));
-      count += isInRegion((int) cursor, node) && !node.rejectsPair(pairs, (int) cursor) ? 1 : 0;
-    }
+    int count = stoppedCount;
     stoppedCount = 0;
     round.countPendingPairs(count);
     long[] rows = getRows();
+    int droppedCount = 0;
     for (int i = 0; i < count; i++) {
       int index = (int) stoppedCursors[i];
-      rows[index] = round.locatePair(partition, records.findPartitionRows(rows[index]));
-      checker.addPair(tree.getNode(~(int) (stoppedCursors[i] >> 32)), pairs, index);
+      PlanNode node = tree.getNode(~(int) (stoppedCursors[i] >> 32));
+      // A link does not test the path, which a pair with a distinct NULL may lack.
+      if (node.filter.countMatch(pairs.words, index) > 0 && !node.rejectsPair(pairs, index)) {
+        rows[index] = round.locatePair(partition, records.findPartitionRows(rows[index]));
+        checker.addPair(node, pairs, index);
+      } else {
+        droppedCount++;
+      }
+    }
+    if (droppedCount > 0) {
+      round.countPendingPairs(-droppedCount);
     }
     checker.limitPendingPairs();
-  }
-
-  /** A link does not test this, since a pair that agrees on a branch rarely fails it. */
-  private boolean isInRegion(int index, PlanNode node) {
-    ColumnSet path = node.plan.region().path();
-    ColumnSet excluded = node.plan.region().excluded();
-    long mismatched = 0;
-    for (int w = 0; w < wordCount; w++) {
-      long set = pairs.words[w][index];
-      mismatched |= (path.words()[w] & ~set) | (excluded.words()[w] & set);
-    }
-    return mismatched == 0;
   }
 }

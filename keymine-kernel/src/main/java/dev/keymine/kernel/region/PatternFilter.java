@@ -73,6 +73,11 @@ final class PatternFilter {
     return entries.length * Long.BYTES;
   }
 
+  /** Returns whether the patterns have one of the {@code firstColumns}, which are a first word. */
+  boolean hasAnyColumn(long firstColumns) {
+    return (columns[0] & firstColumns) != 0;
+  }
+
   /** Adds the table of word {@code rhsWord}. */
   void addOpenRhs(long[] openRhs, int rhsWord) {
     long marked = rhsWord == 0 ? markedRhs : 0;
@@ -92,8 +97,10 @@ final class PatternFilter {
   /**
    * Writes the indexes of those of {@code pairs} that may refute something new, and returns their
    * number.
+   *
+   * @param unknownColumns those of the first word on which any pair may differ
    */
-  int listOpenPairs(SetBuffer pairs, int[] indexes) {
+  int listOpenPairs(SetBuffer pairs, long unknownColumns, int[] indexes) {
     Arrays.fill(indexes, 0, pairs.size, 0);
     for (int w = columns.length - 1; w > 0; w--) {
       for (int i = 0; i < pairs.size; i++) {
@@ -109,7 +116,7 @@ final class PatternFilter {
       int pattern =
           indexes[i] << Long.bitCount(firstColumns) | (int) Long.compress(sets[i], firstColumns);
       indexes[count] = i;
-      count += (int) (-lookUpPattern(pattern, sets[i]) >>> 63);
+      count += (int) (-lookUpPattern(pattern, sets[i] & ~unknownColumns) >>> 63);
     }
     return count;
   }

@@ -15,12 +15,14 @@ final class PatternTable {
   /** The passes of this many columns run on one block after another, which stays in the cache. */
   private static final int BLOCK_COLUMN_COUNT = 12;
 
+  private final KernelSelector kernels;
   private final List<ColumnSet> closures;
   private final List<ColumnSet> decidedRhs;
 
   private long[] entries = {};
 
-  PatternTable(List<ColumnSet> closures, List<ColumnSet> decidedRhs) {
+  PatternTable(KernelSelector kernels, List<ColumnSet> closures, List<ColumnSet> decidedRhs) {
+    this.kernels = kernels;
     this.closures = closures;
     this.decidedRhs = decidedRhs;
   }
@@ -89,15 +91,7 @@ final class PatternTable {
     long[] table = entries;
     int bit = firstBit;
     for (; bit + 1 < endBit; bit += 2) {
-      int step = 1 << bit;
-      for (int i = start; i < end; i = ((i | 3 * step) + 1) & ~(3 * step)) {
-        long both = table[i + 3 * step];
-        long second = table[i + 2 * step] | both;
-        long first = table[i + step] | both;
-        table[i + 2 * step] = second;
-        table[i + step] = first;
-        table[i] |= first | second;
-      }
+      kernels.getKernel().spreadToSubsets(table, start, end, 1 << bit);
     }
     int step = 1 << bit;
     for (int i = start; bit < endBit && i < end; i = ((i | step) + 1) & ~step) {

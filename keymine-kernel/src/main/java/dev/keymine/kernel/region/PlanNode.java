@@ -2,7 +2,6 @@ package dev.keymine.kernel.region;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.kernel.region.BranchPlanner.Branch;
-import dev.keymine.lattice.ColumnSet;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -37,11 +36,8 @@ final class PlanNode {
   /** The more branches a pair agrees on, the more often its rows are split again. */
   final double depthFactor;
 
-  /** A pair that matters agrees on one of these. The key bit stands for any pair. */
-  final ColumnSet requiredColumns;
-
-  /** A pair that matters differs on one of these. */
-  final ColumnSet rhs;
+  /** Accepts the pairs of the region that agree on a branch or differ on an open RHS, at least. */
+  final SetFilter filter;
 
   volatile @Nullable PairScreen screen;
 
@@ -71,17 +67,23 @@ final class PlanNode {
     this.offset = offset;
     children = new AtomicReferenceArray<>(plan.branches().size());
     double factor = 1;
-    long[] columns = new long[plan.open().words().length];
-    columns[0] = plan.open().isEmpty() ? 0 : SetBuffer.KEY_SET;
-    ColumnSet openRhs = plan.open();
+    long requiredColumns = plan.open().isEmpty() ? 0 : SetBuffer.KEY_SET;
+    long[] rhs = plan.open().words().clone();
     for (Branch branch : plan.branches()) {
-      columns[branch.column() >>> 6] |= 1L << branch.column();
-      openRhs = openRhs.union(branch.rhs());
+      requiredColumns |= 1L << branch.column();
+      for (int w = 0; w < rhs.length; w++) {
+        rhs[w] |= branch.rhs().words()[w];
+      }
       factor *= 1 + plan.order().agreementRates()[branch.column()] / 2;
     }
     depthFactor = factor;
-    requiredColumns = new ColumnSet(columns);
-    rhs = openRhs;
+    PairRegion region = plan.region();
+    filter =
+        new SetFilter(
+            region.path().words(),
+            region.path().union(region.excluded()).words(),
+            rhs,
+            requiredColumns);
   }
 
   @Nullable PlanNode findChild(int index) {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A flat table repeats them as a decision tree for pairs. A node starts with the set of its
  * branch columns and the key bit. An entry follows for each branch, and a last one for the pairs
  * that agree on none. An entry has the right-hand sides of which a pair must differ on one, the
- * union of the words of the child's {@link PlanNode#requiredColumns}, and a link: the offset of the
- * child or, for a pair that has to wait at this node, the complement of the node's index.
+ * child's {@link SetFilter#required}, and a link: the offset of the child or, for a pair that has
+ * to wait at this node, the complement of the node's index.
  */
 final class PlanTree {
   private static final int SCREEN_COST_PER_BYTE = 32;
@@ -98,7 +98,7 @@ final class PlanTree {
     if (equals(parent.tree) && !parent.plan.region().isLimited()) {
       VarHandle.releaseFence();
       int entry = findEntry(parent.offset, node.branchIndex, wordCount);
-      table[entry + wordCount] = foldWords(node.requiredColumns.words());
+      table[entry + wordCount] = node.filter.required;
       table[entry + wordCount + 1] = node.offset;
     }
   }
@@ -119,15 +119,6 @@ final class PlanTree {
         parent.setChild(nodes[i].branchIndex, null);
       }
     }
-  }
-
-  /** Returns the union of {@code words}, which other threads can read in one step. */
-  private static long foldWords(long[] words) {
-    long union = 0;
-    for (long word : words) {
-      union |= word;
-    }
-    return union;
   }
 
   static int findEntry(int offset, int branchIndex, int wordCount) {

@@ -57,12 +57,7 @@ final class Refuters {
 
   void addToTail(int column) {
     long[] decided = decidedRhs.get(column).words();
-    sets.size =
-        wordCount == 1
-            ? kernels
-                .getKernel()
-                .retainRefuters(sets.words[0], sets.words[1], 0, sets.size, column, decided[0], 0)
-            : retainWideRefuters(column, decided);
+    sets.size = kernels.getKernel().retainRefuters(sets.words, 0, sets.size, column, decided, 0);
   }
 
   /**
@@ -87,38 +82,5 @@ final class Refuters {
         sets.size -= anyKept == 0 ? 1 : 0;
       }
     }
-  }
-
-  /**
-   * Touches only the sets that lack {@code column}, which on a wide table are usually few. The last
-   * set takes the index of a removed one.
-   */
-  private int retainWideRefuters(int column, long[] decided) {
-    long[][] words = sets.words;
-    long[] columnWords = words[column >>> 6];
-    long columnMask = 1L << column;
-    int count = sets.size;
-    for (int i = count - 1; i >= 0; i--) {
-      if ((columnWords[i] & columnMask) != 0) {
-        continue;
-      }
-      long anyKept = 0;
-      for (int w = 0; w < wordCount; w++) {
-        if (decided[w] != 0) {
-          anyKept |= words[wordCount + w][i] & decided[w];
-        }
-      }
-      if (anyKept == 0) {
-        count--;
-        for (long[] array : words) {
-          array[i] = array[count];
-        }
-      } else {
-        for (int w = 0; w < wordCount; w++) {
-          words[wordCount + w][i] &= decided[w];
-        }
-      }
-    }
-    return count;
   }
 }

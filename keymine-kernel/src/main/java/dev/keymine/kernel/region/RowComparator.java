@@ -22,6 +22,15 @@ final class RowComparator {
   /** By word of a column set. */
   private final FieldMasks[] masks;
 
+  /**
+   * The columns that an aligned record does not have in its first block. A pair is compared on them
+   * only if the others leave it open. There are none in sets of several words.
+   */
+  final long trailingColumns;
+
+  private final FieldMasks leadingMasks;
+  private final FieldMasks trailingMasks;
+
   /** Creates a comparator of the task's records or, if {@code aligned}, of their copies. */
   RowComparator(KernelSelector kernels, RoundTask task, boolean aligned) {
     this.kernels = kernels;
@@ -43,6 +52,27 @@ final class RowComparator {
       long compared = sent[w] | task.region().path().words()[w];
       masks[w] = FieldMasks.create(layout, field, sent[w], compared, aligned);
     }
+    int leadingCount = 0;
+    int[] alignedOffsets = layout.alignFields().offsets();
+    while (leadingCount < Long.bitCount(sent[0])
+        && alignedOffsets[leadingCount + 1] <= SearchKernel.BLOCK_WORD_COUNT * Long.SIZE) {
+      leadingCount++;
+    }
+    long leading = Long.expand(RecordLayout.createMask(leadingCount), sent[0]);
+    trailingColumns = nullsDistinct || setWordCount > 1 ? 0 : sent[0] & ~leading;
+    leadingMasks =
+        FieldMasks.create(layout, 0, sent[0] & ~trailingColumns, masks[0].comparedColumns, aligned);
+    trailingMasks =
+        FieldMasks.create(layout, leadingCount, trailingColumns, trailingColumns, aligned);
+  }
+
+  /** Returns whether two rows can agree on all {@code columns}. */
+  boolean canAgree(ColumnSet columns) {
+    long missing = 0;
+    for (int w = 0; w < setWordCount; w++) {
+      missing |= columns.words()[w] & ~masks[w].comparedColumns;
+    }
+    return missing == 0;
   }
 
   int getOffset(int column) {
@@ -91,6 +121,24 @@ final class RowComparator {
         sets[i] &= ~findNulls(records, (int) rows[i], masks[w]);
       }
     }
+  }
+
+  /** As {@link #comparePairs}, but the sets have all {@link #trailingColumns}. */
+  void compareLeadingColumns(long[] records, SetBuffer pairs, int start) {
+    if (trailingColumns == 0) {
+      comparePairs(records, pairs, start);
+    } else {
+      kernels
+          .getKernel()
+          .comparePairs(records, pairs.words[1], start, pairs.size, leadingMasks, pairs.words[0]);
+    }
+  }
+
+  /** Completes the sets of {@link #compareLeadingColumns}. */
+  void compareTrailingColumns(long[] records, SetBuffer pairs, int start) {
+    kernels
+        .getKernel()
+        .removeDiffering(records, pairs.words[1], start, pairs.size, trailingMasks, pairs.words[0]);
   }
 
   /**

@@ -5,6 +5,9 @@ import java.util.Arrays;
 
 /** The loops without vector instructions. */
 public class ScalarKernel implements SearchKernel {
+  /** The distance in {@link BitPlanes#blockPlanes} from one addition or rule to the next. */
+  static final int STEP_LENGTH = ScoreFilter.STEP_SIZE * BitPlanes.BLOCK_SIZE;
+
   @Override
   public boolean isSupported() {
     return true;
@@ -31,6 +34,12 @@ public class ScalarKernel implements SearchKernel {
   public void comparePairs(
       long[] records, long[] rows, int start, int end, FieldMasks masks, long[] sets) {
     Arrays.fill(sets, start, end, masks.comparedColumns);
+    removeDiffering(records, rows, start, end, masks, sets);
+  }
+
+  @Override
+  public void removeDiffering(
+      long[] records, long[] rows, int start, int end, FieldMasks masks, long[] sets) {
     for (int index = 0; index < masks.columns.length; index++) {
       int word = masks.startWord + index;
       long lowBits = masks.lowBits[index];
@@ -41,19 +50,6 @@ public class ScalarKernel implements SearchKernel {
         sets[i] &= ~RecordLayout.findNonZero(difference, lowBits, highBits, columns);
       }
     }
-  }
-
-  @Override
-  public int retainPairs(
-      long[] sets, long[] rows, int start, int end, Filter filter, long required) {
-    int count = start;
-    for (int i = start; i < end; i++) {
-      long set = sets[i];
-      sets[count] = set;
-      rows[count] = rows[i];
-      count += filter.countMatch(set) & -Long.bitCount((set | SetBuffer.KEY_SET) & required) >>> 31;
-    }
-    return count;
   }
 
   @Override
@@ -86,21 +82,27 @@ public class ScalarKernel implements SearchKernel {
     }
   }
 
+  /** Returns the offset of the plane of input {@code index} of the step at {@code position}. */
+  static int findPlane(char[] blockPlanes, int position, int index) {
+    return blockPlanes[position + index * BitPlanes.BLOCK_SIZE] * BitPlanes.TILE_WORD_COUNT;
+  }
+
   /** Adds the weights to a bit-sliced counter of five bits, which overflows at the threshold. */
   private static long scoreWord(BitPlanes planes, int row, int w, long initialCount) {
     long[] words = planes.words;
+    char[] indexes = planes.blockPlanes;
     long ones = -(initialCount & 1);
     long twos = -(initialCount >> 1 & 1);
     long fours = -(initialCount >> 2 & 1);
     long eights = -(initialCount >> 3 & 1);
     long sixteens = -(initialCount >> 4 & 1);
     long passing = -(initialCount >> 5);
-    int input = 0;
-    for (; input < planes.additionEnd; input += ScoreFilter.STEP_SIZE) {
-      long first = words[planes.findPlane(input, row) + w];
-      long second = words[planes.findPlane(input + 1, row) + w];
-      long two = words[planes.findPlane(input + 2, row) + w];
-      long four = words[planes.findPlane(input + 3, row) + w];
+    int input = row % BitPlanes.BLOCK_SIZE;
+    for (; input < planes.additionEnd; input += STEP_LENGTH) {
+      long first = words[findPlane(indexes, input, 0) + w];
+      long second = words[findPlane(indexes, input, 1) + w];
+      long two = words[findPlane(indexes, input, 2) + w];
+      long four = words[findPlane(indexes, input, 3) + w];
       long carry = (first & second) | ((first ^ second) & ones);
       ones ^= first ^ second;
       long odd = carry ^ two;
@@ -113,43 +115,82 @@ public class ScalarKernel implements SearchKernel {
       sixteens ^= carry & eights;
       eights ^= carry;
     }
-    for (; input < planes.ruleEnd; input += ScoreFilter.STEP_SIZE) {
+    for (; input < planes.ruleEnd; input += STEP_LENGTH) {
       passing |=
-          words[planes.findPlane(input, row) + w]
-              & words[planes.findPlane(input + 1, row) + w]
-              & words[planes.findPlane(input + 2, row) + w]
-              & ~words[planes.findPlane(input + 3, row) + w];
+          words[findPlane(indexes, input, 0) + w]
+              & words[findPlane(indexes, input, 1) + w]
+              & words[findPlane(indexes, input, 2) + w]
+              & ~words[findPlane(indexes, input, 3) + w];
     }
-    for (; input < planes.inputEnd; input++) {
-      passing &= ~words[planes.findPlane(input, row) + w];
+    for (; input < planes.inputEnd; input += BitPlanes.BLOCK_SIZE) {
+      passing &= ~words[findPlane(indexes, input, 0) + w];
     }
     return passing & words[BitPlanes.FULL_PLANE * BitPlanes.TILE_WORD_COUNT + w];
   }
 
   @Override
+  public void spreadToSubsets(long[] table, int start, int end, int step) {
+    for (int i = start; i < end; i = ((i | 3 * step) + 1) & ~(3 * step)) {
+      long both = table[i + 3 * step];
+      long second = table[i + 2 * step] | both;
+      long first = table[i + step] | both;
+      table[i + 2 * step] = second;
+      table[i + step] = first;
+      table[i] |= first | second;
+    }
+  }
+
+  @Override
   public int copyMatching(
-      long[][] source, int start, int end, Filter filter, long[][] target, int targetStart) {
+      long[][] source, int start, int end, SetFilter filter, long[][] target, int targetStart) {
+    int count = targetStart;
+    if (filter.path.length > 1) {
+      for (int i = start; i < end; i++) {
+        if (filter.countMatch(source, i) > 0) {
+          for (int w = 0; w < source.length; w++) {
+            target[w][count] = source[w][i];
+          }
+          count++;
+        }
+      }
+      return count;
+    }
     long[] sets = source[0];
     long[] rows = source[source.length - 1];
     long[] targetSets = target[0];
     long[] targetRows = target[source.length - 1];
-    int count = targetStart;
+    long path = filter.path[0];
+    long fixed = filter.fixed[0];
+    long rhs = filter.rhs[0];
     for (int i = start; i < end; i++) {
       long set = sets[i];
       targetRows[count] = rows[i];
       targetSets[count] = set;
-      count += filter.countMatch(set);
+      count +=
+          SetFilter.countMatch(
+              (set & fixed) ^ path, rhs & ~set, (set | SetBuffer.KEY_SET) & filter.required);
     }
     return count;
   }
 
   @Override
-  public int findRefuter(long[] sets, int start, int end, long lhs, long rhs) {
-    int i = start;
-    while (i < end && ((lhs & ~sets[i]) != 0 || (rhs & ~sets[i]) == 0)) {
-      i++;
+  public int findRefuter(long[][] sets, int start, int end, long[] lhs, long[] rhs) {
+    long[] firstWords = sets[0];
+    long firstLhs = lhs[0];
+    for (int i = start; i < end; i++) {
+      if ((firstLhs & ~firstWords[i]) == 0) {
+        long missing = 0;
+        long refuted = rhs[0] & ~firstWords[i];
+        for (int w = 1; w < lhs.length; w++) {
+          missing |= lhs[w] & ~sets[w][i];
+          refuted |= rhs[w] & ~sets[w][i];
+        }
+        if (missing == 0 && refuted != 0) {
+          return i;
+        }
+      }
     }
-    return i;
+    return end;
   }
 
   @Override
@@ -163,14 +204,25 @@ public class ScalarKernel implements SearchKernel {
 
   @Override
   public int retainRefuters(
-      long[] sets, long[] refuted, int start, int end, int column, long closure, int targetStart) {
+      long[][] refuters, int start, int end, int column, long[] decided, int targetStart) {
+    int wordCount = decided.length;
+    long[] columnWords = refuters[column >>> 6];
+    long[] sets = refuters[0];
+    long[] refuted = refuters[wordCount];
+    long firstDecided = decided[0];
     int count = targetStart;
     for (int i = start; i < end; i++) {
-      long set = sets[i];
-      long kept = refuted[i] & (closure | set << ~column >> 63);
-      sets[count] = set;
-      refuted[count] = kept;
-      count += (int) ((kept | -kept) >>> 63);
+      long contains = columnWords[i] << ~column >> 63;
+      long anyKept = refuted[i] & (firstDecided | contains);
+      sets[count] = sets[i];
+      refuted[count] = anyKept;
+      for (int w = 1; w < wordCount; w++) {
+        long kept = refuters[wordCount + w][i] & (decided[w] | contains);
+        refuters[w][count] = refuters[w][i];
+        refuters[wordCount + w][count] = kept;
+        anyKept |= kept;
+      }
+      count += (int) ((anyKept | -anyKept) >>> 63);
     }
     return count;
   }

@@ -3,7 +3,9 @@ package dev.keymine.kernel.region;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A condition that every pair meets that refutes something new in a region, and that {@link
@@ -38,6 +40,9 @@ final class ScoreFilter {
    * and then the excluded columns.
    */
   final int[] inputs;
+
+  /** The indexes of {@link #sources} by ascending column. */
+  final int[] sourceOrder;
 
   final int additionEnd;
   final int ruleEnd;
@@ -99,6 +104,12 @@ final class ScoreFilter {
       indexes.add(addSource(column, /* exact= */ true));
     }
     inputs = indexes.stream().mapToInt(Integer::intValue).toArray();
+    sourceOrder =
+        IntStream.range(0, sources.size())
+            .boxed()
+            .sorted(Comparator.comparingInt(i -> sources.get(i).column()))
+            .mapToInt(Integer::intValue)
+            .toArray();
   }
 
   /** Returns the lowest threshold of any RHS. */

@@ -73,7 +73,7 @@ final class ScreenPlanner {
     sets = new SetBuffer(wordCount);
     itemSets = new SetBuffer(wordCount);
     refuters = new Refuters(round.kernels, decidedRhs);
-    table = new PatternTable(closures, decidedRhs);
+    table = new PatternTable(round.kernels, closures, decidedRhs);
     sample = new AgreementSample(wordCount);
   }
 
@@ -206,7 +206,8 @@ final class ScreenPlanner {
     findNearRule(layout, thresholds.findLimitingItem());
     int[] indexes = new int[AgreementSample.SIZE];
     long passCount =
-        Arrays.stream(indexes, 0, patterns.listOpenPairs(sample.pairs, indexes))
+        Arrays.stream(
+                indexes, 0, patterns.listOpenPairs(sample.pairs, /* unknownColumns= */ 0, indexes))
             .filter(sample::isSelected)
             .count();
     float[] rates = new float[plan.branches().size()];

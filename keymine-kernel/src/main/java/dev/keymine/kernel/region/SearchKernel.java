@@ -5,20 +5,6 @@ package dev.keymine.kernel.region;
  * may change between them at any call.
  */
 public interface SearchKernel {
-  /**
-   * Accepts a set that has, of the {@code fixed} columns, exactly the {@code path}, and lacks a
-   * member of {@code rhs}.
-   */
-  record Filter(long path, long fixed, long rhs) {
-    /** Returns 1 if {@code set} is accepted and otherwise 0, without a branch. */
-    int countMatch(long set) {
-      long mismatched = (set & fixed) ^ path;
-      long differing = rhs & ~set;
-
-      return (int) ((~(mismatched | -mismatched) & (differing | -differing)) >>> 63);
-    }
-  }
-
   /** The words of a <em>block</em> of a record, whose bytes have one bit each in a word. */
   int BLOCK_WORD_COUNT = Long.SIZE / Long.BYTES;
 
@@ -41,12 +27,9 @@ public interface SearchKernel {
    */
   void comparePairs(long[] records, long[] rows, int start, int end, FieldMasks masks, long[] sets);
 
-  /**
-   * Keeps the pairs whose {@code sets} pass {@code filter} and have one of the {@code required}
-   * columns, or all of those if that has the key bit. Returns their end. Both arrays have a block
-   * of padding.
-   */
-  int retainPairs(long[] sets, long[] rows, int start, int end, Filter filter, long required);
+  /** As {@link #comparePairs}, but only removes the differing columns from {@code sets}. */
+  void removeDiffering(
+      long[] records, long[] rows, int start, int end, FieldMasks masks, long[] sets);
 
   /**
    * Writes, for each word of a record, the bits in which the {@code rows} from {@code start} to
@@ -71,15 +54,21 @@ public interface SearchKernel {
       long[] masks);
 
   /**
-   * Copies the accepted sets of {@code source[0]} to {@code target[0]} from {@code targetStart} on,
-   * with the elements of the last array of each, and returns their end. The target has room for
-   * all.
+   * For each group of four entries of a range of {@code table} that are {@code step} apart, adds
+   * each to those whose index has a subset of its bits. The step is a power of two.
+   */
+  void spreadToSubsets(long[] table, int start, int end, int step);
+
+  /**
+   * Copies the accepted sets of the word-major {@code source} to {@code target} from {@code
+   * targetStart} on, with the elements of further arrays, and returns their end. The target has
+   * room for all, and may be the source.
    */
   int copyMatching(
-      long[][] source, int start, int end, Filter filter, long[][] target, int targetStart);
+      long[][] source, int start, int end, SetFilter filter, long[][] target, int targetStart);
 
   /** Returns the first set that contains {@code lhs} and not all of {@code rhs}, or {@code end}. */
-  int findRefuter(long[] sets, int start, int end, long lhs, long rhs);
+  int findRefuter(long[][] sets, int start, int end, long[] lhs, long[] rhs);
 
   /**
    * Returns {@code rhs} without what is {@code refuted} by the sets that contain {@code column}.
@@ -87,9 +76,11 @@ public interface SearchKernel {
   long removeRefuted(long[] sets, long[] refuted, int start, int end, int column, long rhs);
 
   /**
-   * Restricts what is {@code refuted} by the sets that lack {@code column} to its {@code closure}.
-   * Moves those that still refute something to {@code targetStart}, and returns their end.
+   * Restricts what the sets that lack {@code column} refute to the {@code decided} right-hand
+   * sides. Moves those that still refute something to {@code targetStart}, and returns their end.
+   *
+   * @param refuters as in {@link Refuters#sets}
    */
   int retainRefuters(
-      long[] sets, long[] refuted, int start, int end, int column, long closure, int targetStart);
+      long[][] refuters, int start, int end, int column, long[] decided, int targetStart);
 }

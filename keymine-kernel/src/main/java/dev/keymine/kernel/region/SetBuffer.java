@@ -76,12 +76,12 @@ final class SetBuffer {
 
   /** Appends the sets in a range of {@code source} that refute something in {@code region}. */
   void addRefuting(SearchKernel kernel, SetBuffer source, int start, int end, PairRegion region) {
-    addMatching(kernel, source, start, end, region, /* excludedMask= */ 0);
+    addMatching(kernel, source, start, end, region, region.path());
   }
 
   /** Appends the pairs of {@code source} that are in {@code region}. */
   void addPairs(SearchKernel kernel, SetBuffer source, PairRegion region) {
-    addMatching(kernel, source, 0, source.size, region, /* excludedMask= */ -1);
+    addMatching(kernel, source, 0, source.size, region, region.path().union(region.excluded()));
   }
 
   /**
@@ -89,31 +89,20 @@ final class SetBuffer {
    * left. A set that refutes something moves halfway to the front.
    */
   boolean removeRefuted(SearchKernel kernel, long[] lhs, long[] rhs) {
-    long[] first = words[0];
-    // Every set lacks the key bit, so with it the first word leaves the RHS to the loop.
-    long keyBit = lhs.length == 1 ? 0 : KEY_SET;
-    for (int i = kernel.findRefuter(first, 0, size, lhs[0], rhs[0] | keyBit);
+    for (int i = kernel.findRefuter(words, 0, size, lhs, rhs);
         i < size;
-        i = kernel.findRefuter(first, i + 1, size, lhs[0], rhs[0] | keyBit)) {
-      long missing = 0;
-      long refuted = rhs[0] & ~first[i];
-      for (int w = 1; w < lhs.length; w++) {
-        missing |= lhs[w] & ~words[w][i];
-        refuted |= rhs[w] & ~words[w][i];
+        i = kernel.findRefuter(words, i + 1, size, lhs, rhs)) {
+      long remaining = 0;
+      for (int w = 0; w < lhs.length; w++) {
+        long word = words[w][i];
+        words[w][i] = words[w][i / 2];
+        words[w][i / 2] = word;
+        rhs[w] &= word;
+        remaining |= rhs[w];
       }
-      if (missing == 0 && refuted != 0) {
-        long remaining = 0;
-        for (int w = 0; w < lhs.length; w++) {
-          long word = words[w][i];
-          words[w][i] = words[w][i / 2];
-          words[w][i / 2] = word;
-          rhs[w] &= word;
-          remaining |= rhs[w];
-        }
-        if (remaining == 0) {
-          scannedCount += i;
-          return false;
-        }
+      if (remaining == 0) {
+        scannedCount += i;
+        return false;
       }
     }
     scannedCount += size;
@@ -126,33 +115,14 @@ final class SetBuffer {
       int start,
       int end,
       PairRegion region,
-      long excludedMask) {
-    long[] path = region.path().words();
-    long[] excluded = region.excluded().words();
-    long[] rhs = region.rhs().words();
-    if (path.length == 1) {
-      SearchKernel.Filter filter =
-          new SearchKernel.Filter(path[0], path[0] | (excluded[0] & excludedMask), rhs[0]);
-      // In steps, so that the buffer grows only with the accepted sets.
-      for (int from = start; from < end; from += FILTER_STEP) {
-        int to = Math.min(from + FILTER_STEP, end);
-        reserveSets(to - from);
-        size = kernel.copyMatching(source.words, from, to, filter, words, size);
-      }
-      return;
-    }
-    for (int i = start; i < end; i++) {
-      long mismatched = 0;
-      long differing = 0;
-
-      for (int w = 0; w < path.length; w++) {
-        long word = source.words[w][i];
-        mismatched |= (path[w] & ~word) | (word & excluded[w] & excludedMask);
-        differing |= rhs[w] & ~word;
-      }
-      if (mismatched == 0 && differing != 0) {
-        addSet(source, i);
-      }
+      ColumnSet fixed) {
+    SetFilter filter =
+        new SetFilter(region.path().words(), fixed.words(), region.rhs().words(), KEY_SET);
+    // In steps, so that the buffer grows only with the accepted sets.
+    for (int from = start; from < end; from += FILTER_STEP) {
+      int to = Math.min(from + FILTER_STEP, end);
+      reserveSets(to - from);
+      size = kernel.copyMatching(source.words, from, to, filter, words, size);
     }
   }
 }

@@ -1,7 +1,6 @@
 package dev.keymine.kernel.region;
 
 import dev.keymine.kernel.record.RecordLayout;
-import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
@@ -59,17 +58,39 @@ final class VectorKernel extends ScalarKernel {
   public void comparePairs(
       long[] records, long[] rows, int start, int end, FieldMasks masks, long[] sets) {
     FieldMasks byteMasks = masks.byteMasks;
-    if (byteMasks == null) {
+    if (byteMasks == null || byteMasks.columns.length == 0) {
       super.comparePairs(records, rows, start, end, masks, sets);
       return;
     }
-    Arrays.fill(sets, start, end, byteMasks.comparedColumns);
-    int block = 0;
-    for (; block + 1 < byteMasks.columns.length; block += 2) {
-      compareTwoBlocks(records, rows, start, end, byteMasks, block, sets);
-    }
-    if (block < byteMasks.columns.length) {
+    compareFirstBlock(records, rows, start, end, byteMasks, sets);
+    for (int block = 1; block < byteMasks.columns.length; block++) {
       compareBlock(records, rows, start, end, byteMasks, block, sets);
+    }
+  }
+
+  @Override
+  public void removeDiffering(
+      long[] records, long[] rows, int start, int end, FieldMasks masks, long[] sets) {
+    FieldMasks byteMasks = masks.byteMasks;
+    if (byteMasks == null) {
+      super.removeDiffering(records, rows, start, end, masks, sets);
+      return;
+    }
+    for (int block = 0; block < byteMasks.columns.length; block++) {
+      compareBlock(records, rows, start, end, byteMasks, block, sets);
+    }
+  }
+
+  private static void compareFirstBlock(
+      long[] records, long[] rows, int start, int end, FieldMasks masks, long[] sets) {
+    int word = masks.startWord;
+    long compared = masks.comparedColumns;
+    long lowBits = masks.lowBits[0];
+    long highBits = masks.highBits[0];
+    long columns = masks.columns[0];
+    for (int i = start; i < end; i++) {
+      long differing = ~findEqualBytes(records, rows[i], word);
+      sets[i] = compared ^ RecordLayout.findNonZero(differing, lowBits, highBits, columns);
     }
   }
 
@@ -83,52 +104,6 @@ final class VectorKernel extends ScalarKernel {
       long differing = ~findEqualBytes(records, rows[i], word);
       sets[i] &= ~RecordLayout.findNonZero(differing, lowBits, highBits, columns);
     }
-  }
-
-  private static void compareTwoBlocks(
-      long[] records, long[] rows, int start, int end, FieldMasks masks, int block, long[] sets) {
-    int word = masks.startWord + block * BLOCK_WORD_COUNT;
-    long lowBits = masks.lowBits[block];
-    long highBits = masks.highBits[block];
-    long columns = masks.columns[block];
-    long nextLowBits = masks.lowBits[block + 1];
-    long nextHighBits = masks.highBits[block + 1];
-    long nextColumns = masks.columns[block + 1];
-    for (int i = start; i < end; i++) {
-      long pair = rows[i];
-      long differing = ~findEqualBytes(records, pair, word);
-      long next = ~findEqualBytes(records, pair, word + BLOCK_WORD_COUNT);
-      sets[i] &=
-          ~(RecordLayout.findNonZero(differing, lowBits, highBits, columns)
-              | RecordLayout.findNonZero(next, nextLowBits, nextHighBits, nextColumns));
-    }
-  }
-
-  @Override
-  public int retainPairs(
-      long[] sets, long[] rows, int start, int end, Filter filter, long required) {
-    if (!COMPRESSES) {
-      return super.retainPairs(sets, rows, start, end, filter, required);
-    }
-    LongVector path = LongVector.broadcast(WORDS, filter.path());
-    LongVector fixed = LongVector.broadcast(WORDS, filter.fixed());
-    LongVector rhs = LongVector.broadcast(WORDS, filter.rhs());
-    LongVector requiredLanes = LongVector.broadcast(WORDS, required);
-    // Lanes beyond the end differ on no RHS.
-    LongVector.broadcast(WORDS, -1).intoArray(sets, end);
-    int count = start;
-    for (int i = start; i < end; i += LANE_COUNT) {
-      LongVector set = LongVector.fromArray(WORDS, sets, i);
-      VectorMask<Long> accepted =
-          set.and(fixed)
-              .eq(path)
-              .and(set.and(rhs).compare(VectorOperators.NE, rhs))
-              .and(set.or(SetBuffer.KEY_SET).and(requiredLanes).compare(VectorOperators.NE, 0));
-      LongVector.fromArray(WORDS, rows, i).compress(accepted).intoArray(rows, count);
-      set.compress(accepted).intoArray(sets, count);
-      count += accepted.trueCount();
-    }
-    return count;
   }
 
   /** Returns a bit for each equal byte in the block at {@code word} of a pair of records. */
@@ -195,6 +170,7 @@ final class VectorKernel extends ScalarKernel {
   private static void scoreWords(
       BitPlanes planes, int start, int end, int w, long initialCount, long[] masks) {
     long[] words = planes.words;
+    char[] indexes = planes.blockPlanes;
     for (int row = start; row < end; row++) {
       LongVector ones = LongVector.broadcast(WORDS, -(initialCount & 1));
       LongVector twos = LongVector.broadcast(WORDS, -(initialCount >> 1 & 1));
@@ -202,13 +178,12 @@ final class VectorKernel extends ScalarKernel {
       LongVector eights = LongVector.broadcast(WORDS, -(initialCount >> 3 & 1));
       LongVector sixteens = LongVector.broadcast(WORDS, -(initialCount >> 4 & 1));
       LongVector passing = LongVector.broadcast(WORDS, -(initialCount >> 5));
-      int input = 0;
-      for (; input < planes.additionEnd; input += ScoreFilter.STEP_SIZE) {
-        LongVector first = LongVector.fromArray(WORDS, words, planes.findPlane(input, row) + w);
-        LongVector second =
-            LongVector.fromArray(WORDS, words, planes.findPlane(input + 1, row) + w);
-        LongVector two = LongVector.fromArray(WORDS, words, planes.findPlane(input + 2, row) + w);
-        LongVector four = LongVector.fromArray(WORDS, words, planes.findPlane(input + 3, row) + w);
+      int input = row % BitPlanes.BLOCK_SIZE;
+      for (; input < planes.additionEnd; input += STEP_LENGTH) {
+        LongVector first = LongVector.fromArray(WORDS, words, findPlane(indexes, input, 0) + w);
+        LongVector second = LongVector.fromArray(WORDS, words, findPlane(indexes, input, 1) + w);
+        LongVector two = LongVector.fromArray(WORDS, words, findPlane(indexes, input, 2) + w);
+        LongVector four = LongVector.fromArray(WORDS, words, findPlane(indexes, input, 3) + w);
         LongVector odd = first.lanewise(VectorOperators.XOR, second);
         LongVector carry = first.and(second).or(odd.and(ones));
         ones = ones.lanewise(VectorOperators.XOR, odd);
@@ -223,17 +198,17 @@ final class VectorKernel extends ScalarKernel {
         passing = passing.or(highCarry.and(sixteens));
         sixteens = sixteens.lanewise(VectorOperators.XOR, highCarry);
       }
-      for (; input < planes.ruleEnd; input += ScoreFilter.STEP_SIZE) {
-        LongVector rhs = LongVector.fromArray(WORDS, words, planes.findPlane(input + 3, row) + w);
+      for (; input < planes.ruleEnd; input += STEP_LENGTH) {
+        LongVector rhs = LongVector.fromArray(WORDS, words, findPlane(indexes, input, 3) + w);
         passing =
-            LongVector.fromArray(WORDS, words, planes.findPlane(input, row) + w)
-                .and(LongVector.fromArray(WORDS, words, planes.findPlane(input + 1, row) + w))
-                .and(LongVector.fromArray(WORDS, words, planes.findPlane(input + 2, row) + w))
+            LongVector.fromArray(WORDS, words, findPlane(indexes, input, 0) + w)
+                .and(LongVector.fromArray(WORDS, words, findPlane(indexes, input, 1) + w))
+                .and(LongVector.fromArray(WORDS, words, findPlane(indexes, input, 2) + w))
                 .and(rhs.lanewise(VectorOperators.XOR, -1L))
                 .or(passing);
       }
-      for (; input < planes.inputEnd; input++) {
-        LongVector excluded = LongVector.fromArray(WORDS, words, planes.findPlane(input, row) + w);
+      for (; input < planes.inputEnd; input += BitPlanes.BLOCK_SIZE) {
+        LongVector excluded = LongVector.fromArray(WORDS, words, findPlane(indexes, input, 0) + w);
         passing = passing.and(excluded.lanewise(VectorOperators.XOR, -1L));
       }
       passing
@@ -245,24 +220,57 @@ final class VectorKernel extends ScalarKernel {
   }
 
   @Override
+  public void spreadToSubsets(long[] table, int start, int end, int step) {
+    if (step < LANE_COUNT) {
+      super.spreadToSubsets(table, start, end, step);
+      return;
+    }
+    for (int i = start; i < end; i = ((i | 3 * step) + LANE_COUNT) & ~(3 * step)) {
+      LongVector both = LongVector.fromArray(WORDS, table, i + 3 * step);
+      LongVector second = LongVector.fromArray(WORDS, table, i + 2 * step).or(both);
+      LongVector first = LongVector.fromArray(WORDS, table, i + step).or(both);
+      second.intoArray(table, i + 2 * step);
+      first.intoArray(table, i + step);
+      LongVector.fromArray(WORDS, table, i).or(first).or(second).intoArray(table, i);
+    }
+  }
+
+  @Override
   public int copyMatching(
-      long[][] source, int start, int end, Filter filter, long[][] target, int targetStart) {
+      long[][] source, int start, int end, SetFilter filter, long[][] target, int targetStart) {
+    int wordCount = filter.path.length;
     long[] sets = source[0];
     long[] rows = source[source.length - 1];
     long[] targetSets = target[0];
     long[] targetRows = target[source.length - 1];
-    boolean hasRows = source.length > 1;
-    LongVector path = LongVector.broadcast(WORDS, filter.path());
-    LongVector fixed = LongVector.broadcast(WORDS, filter.fixed());
-    LongVector rhs = LongVector.broadcast(WORDS, filter.rhs());
-
+    LongVector path = LongVector.broadcast(WORDS, filter.path[0]);
+    LongVector fixed = LongVector.broadcast(WORDS, filter.fixed[0]);
+    LongVector rhs = LongVector.broadcast(WORDS, filter.rhs[0]);
+    LongVector required = LongVector.broadcast(WORDS, filter.required);
+    LongVector keyBit = LongVector.broadcast(WORDS, SetBuffer.KEY_SET);
     int count = targetStart;
     int i = start;
     for (; COMPRESSES && i <= end - LANE_COUNT; i += LANE_COUNT) {
       LongVector set = LongVector.fromArray(WORDS, sets, i);
+      LongVector mismatched = set.and(fixed).lanewise(VectorOperators.XOR, path);
+      LongVector differing = set.and(rhs).lanewise(VectorOperators.XOR, rhs);
+      LongVector union = set.or(keyBit);
+      for (int w = 1; w < wordCount; w++) {
+        LongVector word = LongVector.fromArray(WORDS, source[w], i);
+        mismatched =
+            word.and(filter.fixed[w]).lanewise(VectorOperators.XOR, filter.path[w]).or(mismatched);
+        differing = word.lanewise(VectorOperators.XOR, -1L).and(filter.rhs[w]).or(differing);
+        union = union.or(word);
+      }
       VectorMask<Long> accepted =
-          set.and(fixed).eq(path).and(set.and(rhs).compare(VectorOperators.NE, rhs));
-      if (hasRows) {
+          mismatched
+              .eq(0)
+              .and(differing.compare(VectorOperators.NE, 0))
+              .and(union.and(required).compare(VectorOperators.NE, 0));
+      for (int w = 1; w < wordCount; w++) {
+        LongVector.fromArray(WORDS, source[w], i).compress(accepted).intoArray(target[w], count);
+      }
+      if (source.length > wordCount) {
         LongVector.fromArray(WORDS, rows, i).compress(accepted).intoArray(targetRows, count);
       }
       set.compress(accepted).intoArray(targetSets, count);
@@ -272,17 +280,22 @@ final class VectorKernel extends ScalarKernel {
   }
 
   @Override
-  public int findRefuter(long[] sets, int start, int end, long lhs, long rhs) {
-    LongVector lhsLanes = LongVector.broadcast(WORDS, lhs);
-    LongVector rhsLanes = LongVector.broadcast(WORDS, rhs);
+  public int findRefuter(long[][] sets, int start, int end, long[] lhs, long[] rhs) {
+    long[] firstWords = sets[0];
+    LongVector firstLhs = LongVector.broadcast(WORDS, lhs[0]);
+    LongVector firstRhs = LongVector.broadcast(WORDS, rhs[0]);
     int i = start;
     for (; i <= end - LANE_COUNT; i += LANE_COUNT) {
-      LongVector set = LongVector.fromArray(WORDS, sets, i);
-      long refuters =
-          set.and(lhsLanes)
-              .eq(lhsLanes)
-              .and(set.and(rhsLanes).compare(VectorOperators.NE, rhsLanes))
-              .toLong();
+      LongVector lacking =
+          LongVector.fromArray(WORDS, firstWords, i).lanewise(VectorOperators.XOR, -1L);
+      LongVector missing = lacking.and(firstLhs);
+      LongVector refuted = lacking.and(firstRhs);
+      for (int w = 1; w < lhs.length; w++) {
+        lacking = LongVector.fromArray(WORDS, sets[w], i).lanewise(VectorOperators.XOR, -1L);
+        missing = lacking.and(lhs[w]).or(missing);
+        refuted = lacking.and(rhs[w]).or(refuted);
+      }
+      long refuters = missing.eq(0).and(refuted.compare(VectorOperators.NE, 0)).toLong();
       if (refuters != 0) {
         return i + Long.numberOfTrailingZeros(refuters);
       }
@@ -311,21 +324,41 @@ final class VectorKernel extends ScalarKernel {
 
   @Override
   public int retainRefuters(
-      long[] sets, long[] refuted, int start, int end, int column, long closure, int targetStart) {
+      long[][] refuters, int start, int end, int column, long[] decided, int targetStart) {
+    int wordCount = decided.length;
+    long[] columnWords = refuters[column >>> 6];
+    long[] sets = refuters[0];
+    long[] refuted = refuters[wordCount];
+    LongVector firstDecided = LongVector.broadcast(WORDS, decided[0]);
     LongVector bit = LongVector.broadcast(WORDS, 1L << column);
-    LongVector closureLanes = LongVector.broadcast(WORDS, closure);
     int count = targetStart;
     int i = start;
     for (; COMPRESSES && i <= end - LANE_COUNT; i += LANE_COUNT) {
-      LongVector set = LongVector.fromArray(WORDS, sets, i);
+      VectorMask<Long> lacking = LongVector.fromArray(WORDS, columnWords, i).and(bit).eq(0);
       LongVector kept =
           LongVector.fromArray(WORDS, refuted, i)
-              .lanewise(VectorOperators.AND, closureLanes, set.and(bit).eq(0));
-      VectorMask<Long> refuting = kept.compare(VectorOperators.NE, 0);
-      set.compress(refuting).intoArray(sets, count);
+              .lanewise(VectorOperators.AND, firstDecided, lacking);
+      LongVector anyKept = kept;
+      for (int w = 1; w < wordCount; w++) {
+        LongVector word =
+            LongVector.fromArray(WORDS, refuters[wordCount + w], i)
+                .lanewise(VectorOperators.AND, decided[w], lacking);
+        word.intoArray(refuters[wordCount + w], i);
+        anyKept = anyKept.or(word);
+      }
+      VectorMask<Long> refuting = anyKept.compare(VectorOperators.NE, 0);
+      for (int w = 1; w < wordCount; w++) {
+        LongVector.fromArray(WORDS, refuters[w], i)
+            .compress(refuting)
+            .intoArray(refuters[w], count);
+        LongVector.fromArray(WORDS, refuters[wordCount + w], i)
+            .compress(refuting)
+            .intoArray(refuters[wordCount + w], count);
+      }
+      LongVector.fromArray(WORDS, sets, i).compress(refuting).intoArray(sets, count);
       kept.compress(refuting).intoArray(refuted, count);
       count += refuting.trueCount();
     }
-    return super.retainRefuters(sets, refuted, i, end, column, closure, count);
+    return super.retainRefuters(refuters, i, end, column, decided, count);
   }
 }

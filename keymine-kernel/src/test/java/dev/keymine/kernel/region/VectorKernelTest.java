@@ -1,11 +1,14 @@
 package dev.keymine.kernel.region;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.keymine.kernel.record.RecordLayout;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Compares the vector kernel with the scalar one. */
@@ -67,38 +70,61 @@ class VectorKernelTest {
   }
 
   @Test
-  void scansSetsOfAnyCount() {
+  void scansSetsOfAnyCountAndLength() {
     SplittableRandom random = new SplittableRandom(1);
-    for (int i = 0; i < 2000; i++) {
+    for (int i = 0; i < 4000; i++) {
+      int wordCount = 1 + i % 3;
       int end = random.nextInt(100);
       int start = random.nextInt(end / 4 + 1);
-      long[] sets = random.longs(end).map(set -> set << 1).toArray();
-      long[] others = random.longs(end).map(_ -> drawSet(random)).toArray();
-      long path = drawSet(random) & ~1L;
-      long rhs = drawSet(random);
-      long many = random.nextLong();
-      int column = random.nextInt(1, Long.SIZE);
-      SearchKernel.Filter filter = new SearchKernel.Filter(path, path | drawSet(random), rhs);
-      long[][] source = random.nextBoolean() ? new long[][] {sets} : new long[][] {sets, others};
+      long[][] words = new long[2 * wordCount][];
+      Arrays.setAll(
+          words,
+          w -> random.longs(end).map(set -> w < wordCount ? set << 1 : drawSet(random)).toArray());
+      long[] path = random.longs(wordCount).map(_ -> 2L << random.nextInt(63)).toArray();
+      long[] fixed = Arrays.stream(path).map(word -> word | 1L << random.nextInt(64)).toArray();
+      long[] rhs = random.longs(wordCount).map(_ -> 1L << random.nextInt(64)).toArray();
+      long[] many = random.longs(wordCount).toArray();
+      int column = random.nextInt(1, wordCount * Long.SIZE);
+      SetFilter filter = new SetFilter(path, fixed, rhs, drawSet(random) | (i / 3 % 2));
+      int arrayCount = wordCount + random.nextInt(2);
       assertSameResult(kernel -> {
-        long[][] target = new long[source.length][end];
-        return truncateArrays(
-            target, kernel.copyMatching(source, start, end, filter, target, start));
+        long[][] copy = truncateArrays(Arrays.copyOf(words, arrayCount), end);
+        return truncateArrays(copy, kernel.copyMatching(copy, start, end, filter, copy, start));
       });
-      long required = drawSet(random);
+      assertSameResult(kernel -> kernel.findRefuter(words, start, end, fixed, rhs));
+      assertSameResult(
+          kernel -> kernel.removeRefuted(words[0], words[wordCount], start, end, column, many[0]));
       assertSameResult(kernel -> {
-        int length = end + SearchKernel.BLOCK_WORD_COUNT;
-        long[][] copy = {Arrays.copyOf(sets, length), Arrays.copyOf(others, length)};
-        return truncateArrays(
-            copy, kernel.retainPairs(copy[0], copy[1], start, end, filter, required));
+        long[][] copy = truncateArrays(words, end);
+        return truncateArrays(copy, kernel.retainRefuters(copy, start, end, column, many, 0));
       });
-      assertSameResult(kernel -> kernel.findRefuter(sets, start, end, path, rhs));
-      assertSameResult(kernel -> kernel.removeRefuted(sets, others, start, end, column, many));
+    }
+  }
+
+  @Test
+  void spreadsEntriesAtAnyStep() {
+    long[] entries = new SplittableRandom(1).longs(1024).toArray();
+    for (int bit = 0; bit < 7; bit++) {
+      int step = 1 << bit;
       assertSameResult(kernel -> {
-        long[][] copy = {sets.clone(), others.clone()};
-        return truncateArrays(
-            copy, kernel.retainRefuters(copy[0], copy[1], start, end, column, many, 0));
+        long[] table = entries.clone();
+        kernel.spreadToSubsets(table, 256, 768, step);
+        return table;
       });
+    }
+  }
+
+  /** A call that throws would end the loading thread, and leave the worker on scalar code. */
+  @Test
+  void runsEveryTrialOfItsSelector() {
+    for (ObjIntConsumer<SearchKernel> call : new KernelTrials().listCalls()) {
+      assertThatNoException()
+          .isThrownBy(() ->
+              IntStream.range(0, 64)
+                  .forEach(i -> {
+                    call.accept(vector, i);
+                    call.accept(scalar, i);
+                  }));
     }
   }
 
