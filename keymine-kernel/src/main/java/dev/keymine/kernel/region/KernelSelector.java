@@ -18,14 +18,14 @@ public final class KernelSelector {
   private static final long MIN_TABLE_SIZE = 300_000_000;
 
   private static final int MIN_THREAD_COUNT = 8;
-  private static final long MIN_WORK_COUNT = 30_000_000;
+  private static final long MIN_SEARCH_NANOS = 2_000_000_000;
 
   private static final int CALLS_PER_TRIAL = 64;
 
   /** A processor without the needed instructions never wins a trial. */
   private static final int MAX_TRIAL_COUNT = 400;
 
-  private final AtomicLong totalWorkCount = new AtomicLong();
+  private final AtomicLong totalNanos = new AtomicLong();
   private final AtomicBoolean started = new AtomicBoolean();
   private volatile SearchKernel kernel = new ScalarKernel();
 
@@ -56,9 +56,9 @@ public final class KernelSelector {
     }
   }
 
-  /** Starts loading once the searches of this worker have cost as much, about a CPU second. */
-  void countWork(long workCount) {
-    if (!started.get() && totalWorkCount.addAndGet(workCount) >= MIN_WORK_COUNT) {
+  /** Starts loading once the searches of this worker have taken about as long as that will. */
+  void countSearchTime(long nanos) {
+    if (!started.get() && totalNanos.addAndGet(nanos) >= MIN_SEARCH_NANOS) {
       startLoading();
     }
   }

@@ -9,6 +9,8 @@ import java.util.List;
  * need no search for an LHS with that column. Not thread-safe.
  */
 final class Refuters {
+  private static final int SAMPLE_SIZE = 16;
+
   /** The words of the agree sets, followed by those of what each refutes. */
   final SetBuffer sets;
 
@@ -57,7 +59,10 @@ final class Refuters {
 
   void addToTail(int column) {
     long[] decided = decidedRhs.get(column).words();
-    sets.size = kernels.getKernel().retainRefuters(sets.words, 0, sets.size, column, decided, 0);
+    sets.size =
+        wordCount > 1 && isRarelyLacking(column)
+            ? removeLacking(column, decided)
+            : kernels.getKernel().retainRefuters(sets.words, 0, sets.size, column, decided, 0);
   }
 
   /**
@@ -82,5 +87,49 @@ final class Refuters {
         sets.size -= anyKept == 0 ? 1 : 0;
       }
     }
+  }
+
+  /** Returns whether at most an eighth of some evenly spaced sets lack {@code column}. */
+  private boolean isRarelyLacking(int column) {
+    long[] words = sets.words[column >>> 6];
+    int step = sets.size / SAMPLE_SIZE + 1;
+    long lackingCount = 0;
+    for (int i = 0; i < sets.size; i += step) {
+      lackingCount += ~words[i] >>> column & 1;
+    }
+    return 8 * lackingCount * step <= sets.size;
+  }
+
+  /**
+   * Touches only the sets that lack {@code column}, which on a sparse table are few. The last set
+   * takes the index of a removed one.
+   */
+  private int removeLacking(int column, long[] decided) {
+    long[][] words = sets.words;
+    long[] columnWords = words[column >>> 6];
+    long columnMask = 1L << column;
+    int count = sets.size;
+    for (int i = count - 1; i >= 0; i--) {
+      if ((columnWords[i] & columnMask) != 0) {
+        continue;
+      }
+      long anyKept = 0;
+      for (int w = 0; w < wordCount; w++) {
+        if (decided[w] != 0) {
+          anyKept |= words[wordCount + w][i] & decided[w];
+        }
+      }
+      if (anyKept == 0) {
+        count--;
+        for (long[] array : words) {
+          array[i] = array[count];
+        }
+      } else {
+        for (int w = 0; w < wordCount; w++) {
+          words[wordCount + w][i] &= decided[w];
+        }
+      }
+    }
+    return count;
   }
 }

@@ -194,11 +194,13 @@ public final class RegionRound {
 
   /** Once the witness budget is spent, {@code stack} is dropped, and its partition stays open. */
   private void runTimeSlice(GroupSearch search, @Nullable GroupStack stack) {
-    for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < TIME_SLICE_NANOS; ) {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < TIME_SLICE_NANOS) {
       PlanNode node = state.dueNodes.poll();
       if (node != null) {
         search.checker.checkPendingPairs(node);
       } else if (stack == null || stack.isEmpty() || state.isWitnessBudgetSpent()) {
+        state.kernels.countSearchTime(System.nanoTime() - startNanos);
         finishSearch(search, stack);
         return;
       } else {
@@ -208,6 +210,7 @@ public final class RegionRound {
             idleThread ? stack.splitOffHalf(chunkRowCount, budget.maxSharedGroupSize()) : null);
       }
     }
+    state.kernels.countSearchTime(System.nanoTime() - startNanos);
     tasks.submit(() -> runTimeSlice(search, stack));
   }
 

@@ -186,7 +186,6 @@ final class RoundState {
    * Starts a new tree if this one is too large, or new agree sets are likely to repay its plans.
    */
   synchronized void countWork(long workCount) {
-    kernels.countWork(workCount);
     treeWorkCount += workCount;
     long setCount = region.countSets();
     double newShare = 1 - (double) tree.initialSetCount / setCount;
