@@ -51,7 +51,8 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [result-listing](result-listing.md) | Listing millions of items in canonical order |
 | | [result-ranking](result-ranking.md) | Ranking dependencies for the summary |
 | | [result-diff](result-diff.md) | Comparing two results |
-| | [accidental-items](accidental-items.md) | Telling real items from accidental ones |
+| | [accidental-items](accidental-items.md) | Telling real items from accidental ones (*replaced* by the next) |
+| | [real-rules](real-rules.md) | Real rules of a dirty table, and the rows to blame |
 | | [rule-jobs](rule-jobs.md) | Checks, listings and approximate search |
 | | [listings](listings.md) | Listings at any size, conditions, and the previous snapshot |
 | | [column-types](column-types.md) | Declared types in place of guessed notations |
@@ -83,7 +84,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [trust-model](trust-model.md) | Revoking keys, and what stays trusted |
 | | [startup](startup.md) | Startup time and JVM options |
 | | [export-limits](export-limits.md) | Exports that keep all keys, and state their limits |
-| | [id-beside-name-with-typos](id-beside-name-with-typos.md) | The evidence for what an id determines |
+| | [id-beside-name-with-typos](id-beside-name-with-typos.md) | The evidence for what an id determines (*replaced* by [real-rules](real-rules.md)) |
 | Structure | [modules](modules.md) | Module boundaries |
 | | [cluster-model](cluster-model.md) | One model of workers, failures, placement and memory |
 | Testing | [planted-table](planted-table.md) | The planted table |

@@ -1,5 +1,5 @@
 import {fetchJson} from '../api.js';
-import {createCard, createColumnList, createHint, createItemLabel, createTable} from '../components.js';
+import {createCard, createColumnList, createHint, createItemLabel, createNotice, createTable} from '../components.js';
 import {html} from '../dom.js';
 import {formatCount, formatEstimate, formatLink} from '../format.js';
 import {createDiagram} from './diagram.js';
@@ -14,6 +14,8 @@ export async function createSummaryPanel(job, query, signal) {
   const linkToGroup = ({lhs}) => linkToItems({kind: 'fd', lhs, max_level: lhs.length});
   const hasEstimates = summary.dependencies.some((group) => !group.exact);
   return [
+    createDuplicateWarning(job, summary),
+    createRulesCard(job, summary),
     html('div', {class: 'grid'}, createKeysCard(summary, linkToItems({kind: 'key'})), createColumnsCard(summary)),
     summary.dependencies.length > 0 && [
       createCard('Structure',
@@ -22,31 +24,41 @@ export async function createSummaryPanel(job, query, signal) {
           html('div', {class: 'scroll'}, createDiagram(summary, linkToGroup))),
       createCard('Top dependencies',
           createHint('Redundancy is the number of rows minus the number of distinct LHS values.',
-              ' A dependency counts as real if chance predicts many violations, and there are none. That is a statistical judgment.',
+              ' A dependency counts as real if the real rules imply it.',
               hasEstimates && ' ? marks an LHS that the job has not counted.'),
           createDependencyTable(summary, linkToGroup)),
     ],
-    createNearMissCard(job, summary),
     !top && createHint(html('a', {href: formatLink(['jobs', job.id, 'summary'], {top: EXTENDED_TOP})}, `Show the top ${EXTENDED_TOP}`)),
   ];
 }
 
-function createEvidence({accidental, expected_violations: count}) {
-  return (accidental || count !== null) && html('div', {class: 'hint'},
-      accidental ? 'Accidental: chance explains it' : `Real: chance predicts ${formatCount(Number(count.toPrecision(2)))} violations`);
+function createEvidence({accidental}) {
+  return html('div', {class: 'hint'}, accidental ? 'Accidental: chance explains it' : 'Real');
 }
 
-function createNearMissCard(job, summary) {
-  const items = [
-    ...summary.nearly_unique_columns.map(({column, duplicate_row_count: count}) => ({lhs: [column], rhs: null, count})),
-    ...summary.broken_dependencies.map(({lhs, rhs, removal_row_count: count}) => ({lhs, rhs, count})),
-  ];
-  return items.length > 0 && createCard('Broken by a few rows', createHint(
-      'This is a selection. To find all, submit a job with "Rows that may break an item".'), createTable([
-    ['Item', createItemLabel],
-    ['Rows to remove', ({count}) => formatCount(count), 'number'],
-    ['', (item) => createListRowsButton(job, item, job.options.nulls), 'number'],
-  ], items));
+function createDuplicateWarning(job, summary) {
+  const keys = summary.rules.filter((rule) => rule.rhs === null && rule.violation_count > 0);
+  const key = keys.sort((first, second) => second.violation_count - first.violation_count)[0];
+  return key !== undefined && createNotice('warning',
+      `Duplicate rows: ${formatCount(key.violation_count)}, by the key `, createColumnList(key.lhs), ' ', createRowsButton(job, key));
+}
+
+function createRowsButton(job, rule) {
+  return createListRowsButton(job, rule, rule.skips_nulls ? 'skip' : job.options.nulls);
+}
+
+/** The broken rules come first, since they need a repair. */
+function createRulesCard(job, summary) {
+  const rules = summary.rules.toSorted((first, second) => (second.violation_count > 0) - (first.violation_count > 0));
+  return createCard('Real rules',
+      createHint('Chance does not explain these, and they imply the other real ones. Each count is of all rows.'),
+      summary.missing_rules_reason !== null && createHint(`Real rules may be missing, because ${summary.missing_rules_reason}.`),
+      createTable([
+        ['Rule', (rule) => [createItemLabel(rule), rule.skips_nulls && html('div', {class: 'hint'}, 'Unless its LHS is NULL')]],
+        ['State', (rule) => rule.violation_count > 0 ? 'Broken' : 'Holds'],
+        ['Rows to remove', (rule) => formatCount(rule.violation_count), 'number'],
+        ['', (rule) => rule.violation_count > 0 && createRowsButton(job, rule), 'number'],
+      ], rules, 'None found.'));
 }
 
 /** Returns `text` only if the job has checked the LHS size `level`. */
@@ -66,7 +78,7 @@ function createKeysCard(summary, allKeysLink) {
   return createCard('Best keys',
       createTable(columns, summary.keys, emptyText),
       summary.keys.length > 0 && createHint('Each holds on every row. Whether it is real or accidental is a statistical judgment.'),
-      summary.key_count > summary.keys.length && createHint('By evidence, size and NULLs. ',
+      summary.key_count > summary.keys.length && createHint('The real ones, and then the smallest. ',
           html('a', {href: allKeysLink}, `All ${formatCount(summary.key_count)} keys`)));
 }
 

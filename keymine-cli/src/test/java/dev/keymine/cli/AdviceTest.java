@@ -40,13 +40,13 @@ class AdviceTest {
             "a,b,c,d,e",
             row ->
                 joinFields(row / 4000, row / 800 % 5, row / 200 % 4, row / 50 % 4, row / 10 % 5));
-    assertThat(profileTable(table, "summary")).doesNotContain("Broken by a few rows");
+    assertThat(profileTable(table, "summary")).doesNotContain("BROKEN");
   }
 
   @Test
   void doesNotReportASharedNameAsABrokenRule() throws IOException {
     assertThat(profileTable(writeShipments(), "summary"))
-        .doesNotContain("(customer_name) -> customer_id");
+        .doesNotContain("customer_name -> customer_id");
   }
 
   @Test
@@ -57,9 +57,8 @@ class AdviceTest {
             row ->
                 joinFields(
                     row % 120, row % 1001 == 0 ? "typo" : row % 12, row % 67 == 0 ? 9 : row % 5));
-    // 180 rows, or 1.5%, break postcode -> zone.
-    assertThat(profileTable(table, "summary").lines().filter(line -> line.contains("but for")))
-        .containsExactly("  (postcode) -> city holds but for 12 rows");
+    assertThat(profileTable(table, "summary"))
+        .contains("BROKEN (by how many rows)\n  postcode -> city (12), zone (180)\n");
   }
 
   @ParameterizedTest
@@ -81,13 +80,15 @@ class AdviceTest {
   }
 
   @Test
-  void writesAContractOfDirectDependenciesAndForwardFormulas() throws IOException {
+  void writesAContractOfDirectDependenciesAndForwardProducts() throws IOException {
     assertThat(
             profileTable(writeShipments(), "contract")
                 .lines()
                 .filter(line -> line.contains("{lhs"))
                 .map(line ->
-                    line.replaceAll("[\"{}\\[\\]]|  - .lhs: ", "").replace(", rhs:", " ->")))
+                    line.replaceAll("[\"{}\\[\\]]|  - .lhs: ", "")
+                        .replace(", rhs:", " ->")
+                        .replace(", violation_count: 0", "")))
         .containsExactlyInAnyOrder(
             "order_id -> order_date, sla_days, promised_date, customer_id, carrier_id, invoice_id",
             "customer_id -> customer_name, vat_rate",
@@ -95,7 +96,10 @@ class AdviceTest {
             "carrier_scac -> carrier_id",
             "vehicle -> carrier_id",
             "freight_amount -> surcharge",
+            "invoice_id -> order_id, nulls: skip",
             "order_date, sla_days -> promised_date",
+            "order_date, promised_date -> sla_days",
+            "sla_days, promised_date -> order_date",
             "length, width -> area");
   }
 
@@ -112,7 +116,10 @@ class AdviceTest {
         .contains("table_carrier ADD PRIMARY KEY (carrier_id)", "ALTER order_date SET NOT NULL")
         .doesNotContain("ALTER invoice_id");
     assertThat(listKeys(profileTable(table, "decomposition", "--top", 1)))
-        .containsExactly("PRIMARY KEY (\"order_id\");", "PRIMARY KEY (\"order_id\", \"line\");");
+        .containsExactly(
+            "PRIMARY KEY (\"order_id\");",
+            "UNIQUE (\"invoice_id\");",
+            "PRIMARY KEY (\"order_id\", \"line\");");
   }
 
   @Test
@@ -153,11 +160,48 @@ class AdviceTest {
                     "Product " + row % 300 + (row % 4001 == 0 ? " typo" : ""),
                     "s" + row % 300 % 40));
     assertThat(profileTable(table, "contract"))
-        .contains("{lhs: [\"product_id\"], rhs: [\"subcategory\"]}");
+        .contains("{lhs: [\"product_id\"], rhs: [\"subcategory\"], violation_count: 0}");
   }
 
   @Test
-  void saysThatBrokenRulesAreOmitted() throws IOException {
+  void omitsAColumnThatOnlyCorrelatesWithAnExactDeterminant() throws IOException {
+    Path table =
+        writeTable(
+            "shipped,received,status",
+            _ -> {
+              int shipped = random.nextInt(1000);
+              return joinFields(shipped, shipped + random.nextInt(20), shipped < 500);
+            });
+    assertThat(profileTable(table, "summary"))
+        .contains("  shipped -> status\n")
+        .doesNotContain("BROKEN");
+  }
+
+  @Test
+  void omitsTheInverseOfALookupThatHoldsByChance() throws IOException {
+    Path table =
+        writeTable(
+            "store,day,item,temperature",
+            row ->
+                joinFields(
+                    row % 12,
+                    row / 12 % 100,
+                    row / 1200,
+                    new SplittableRandom(row % 1200).nextInt(900)));
+    assertThat(profileTable(table, "contract").lines().filter(line -> line.startsWith("  - ")))
+        .containsExactly(
+            "  - {columns: [\"store\", \"day\", \"item\"], violation_count: 0}",
+            "  - {lhs: [\"store\", \"day\"], rhs: [\"temperature\"], violation_count: 0}");
+  }
+
+  @Test
+  void judgesColumnsWithoutTheirNames() throws IOException {
+    Path table = writeTable("price,customer_id", row -> joinFields(row, random.nextLong(1L << 40)));
+    assertThat(listKeys(profileTable(table, "sql"))).containsExactly("PRIMARY KEY (\"price\");");
+  }
+
+  @Test
+  void saysThatALineOfBrokenRulesIsCut() throws IOException {
     Path table =
         writeTable(
             IntStream.rangeClosed(0, 20).mapToObj(i -> "c" + i).collect(Collectors.joining(",")),
@@ -170,10 +214,10 @@ class AdviceTest {
                                     ? 9
                                     : new SplittableRandom(row % 200 * 100 + i).nextInt(9)))
                         .collect(Collectors.joining()));
-    assertThat(profileTable(table, "summary")).containsPattern("1 row\n  \\(\\+\\d+ more\\)");
-    assertThat(profileTable(table, "summary", "--top", 100)).contains("a selection");
+    assertThat(profileTable(table, "summary")).containsPattern("c1 \\(1\\), .* \\(\\+\\d+ more\\)");
+    assertThat(profileTable(table, "summary", "--top", 100)).contains("c20 (1)");
     assertThat(profileTable(table, "contract", "--max-error", 1, "--max-lhs", 1))
-        .contains("# The top 12 of 20;");
+        .contains("\"c20\"], violation_count: 1,", "INCOMPLETE");
   }
 
   @Test

@@ -8,10 +8,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The summary and the exports of real profiles, which must tell real items from accidental ones.
@@ -55,7 +58,9 @@ class ExportCommandsTest {
   void namesWhatAFewRowsBreak() {
     assertThat(showResult("summary"))
         .contains(
-            "tracking is unique but for 50 rows", "(postcode) -> city", "Explained by chance");
+            "WARNING: 50 rows are duplicates of the key (tracking).",
+            "  postcode -> city (1)\n",
+            "Keys that chance explains");
   }
 
   @Test
@@ -75,6 +80,62 @@ class ExportCommandsTest {
   }
 
   @Test
+  void writesAContractThatToleratesTheBrokenRules() throws IOException {
+    String contract = showResult("contract");
+    assertThat(contract)
+        .contains(
+            "{columns: [\"tracking\"], violation_count: 50, max_violations: 0.39%}",
+            "{lhs: [\"postcode\"], rhs: [\"city\"], violation_count: 1, max_violations: 0.021%}");
+    Path file = Files.writeString(directory.resolve("shipments.yml"), contract);
+    assertThat(
+            runCommand("check", directory.resolve("shipments.csv"), "--contract", file)
+                .assertSuccess())
+        .contains("Passed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "contract",
+        "sql",
+        "dbt",
+        "decomposition",
+        "pg-statistics",
+        "snowflake",
+        "databricks"
+      })
+  void exportsTheSameRulesFromAnApproximateSearch(String format) {
+    String export =
+        runCommand(
+                "profile",
+                directory.resolve("shipments.csv"),
+                "--max-error",
+                50,
+                "--format",
+                format)
+            .assertSuccess();
+    Predicate<String> isStatement = line -> !line.startsWith("--") && !line.startsWith("#");
+    assertThat(export.lines().filter(isStatement))
+        .isNotEmpty()
+        .containsExactlyElementsOf(showResult(format).lines().filter(isStatement).toList());
+  }
+
+  @Test
+  void omitsTheRulesBeyondTheLimitOfAnApproximateSearch() {
+    assertThat(
+            runCommand(
+                    "profile",
+                    directory.resolve("shipments.csv"),
+                    "--max-error",
+                    49,
+                    "--format",
+                    "contract")
+                .assertSuccess())
+        .contains("violation_count: 1,")
+        .doesNotContain("violation_count: 50");
+  }
+
+  @Test
   void countsDistinctValuesAndNullsExactly() {
     assertThat(showResult("columns").lines())
         .contains(
@@ -87,14 +148,16 @@ class ExportCommandsTest {
   @Test
   void letsTheUserSteerTheDecomposition() {
     assertThat(showResult("decomposition"))
-        .contains(
+        .containsSubsequence(
+            "SELECT DISTINCT ON (\"postcode\") \"postcode\", \"city\"",
             "SELECT DISTINCT \"customer\", \"postcode\"",
-            "SELECT DISTINCT \"order\", \"customer\"");
+            "SELECT DISTINCT \"order\", \"customer\"",
+            "CREATE TABLE \"shipments_exceptions\"");
     assertThat(showResult("decomposition", "--keep", "postcode"))
         .doesNotContain("shipments_customer");
     assertThat(showResult("decomposition", "--extract", "order"))
         .containsOnlyOnce("SELECT DISTINCT")
-        .contains("SELECT DISTINCT \"order\", \"customer\", \"postcode\"");
+        .contains("ON (\"order\") \"order\", \"customer\", \"postcode\", \"city\"");
     runCommand("result", "show", result, "--format", "decomposition", "--extract", "line")
         .assertFailure(2, "determines no column");
   }
@@ -117,8 +180,8 @@ class ExportCommandsTest {
             .assertSuccess();
     assertThat(contract)
         .contains(
-            "{columns: [\"l_orderkey\", \"l_linenumber\"]}",
-            "{lhs: [\"p_brand\"], rhs: [\"p_mfgr\"]}");
+            "{columns: [\"l_orderkey\", \"l_linenumber\"], violation_count: 0}",
+            "{lhs: [\"p_brand\"], rhs: [\"p_mfgr\"], violation_count: 0}");
     Path file = Files.writeString(directory.resolve("dense.yml"), contract);
     assertThat(runCommand("check", directory.resolve("dense100000"), "--contract", file).output())
         .startsWith("Passed");

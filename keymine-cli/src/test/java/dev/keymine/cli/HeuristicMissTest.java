@@ -19,7 +19,20 @@ class HeuristicMissTest {
 
   /** In each aisle of a depot, a bin has its own position, label and scanner address. */
   @Test
-  @ExpectedFailure(bug = "K15", message = "enforced keys")
+  @ExpectedFailure(bug = "K15", message = "a preference as a rule")
+  void doesNotTakeAVeryStrongPreferenceForARule() throws IOException {
+    Path orders =
+        writeTable(
+            "orders",
+            "customer,method",
+            10_000,
+            row -> row % 200 + "," + (row % 53 == 0 ? row % 7 : row % 200 % 7));
+    assertThat(runCommand("profile", orders, "--format", "contract"))
+        .as("a preference as a rule")
+        .doesNotContain("rhs: [\"method\"]");
+  }
+
+  @Test
   void enforcesThreeKeysThatShareAllButOneColumn() throws IOException {
     Path bins =
         writeTable(
@@ -41,7 +54,7 @@ class HeuristicMissTest {
     assertThat(contract).contains("position");
     assertThat(contract)
         .as("enforced keys")
-        .contains("{columns: [\"depot\", \"aisle\", \"position\"]}");
+        .contains("{columns: [\"depot\", \"aisle\", \"position\"], violation_count: 0}");
   }
 
   /** As in TPC-DS, {@code moy} is the month of the year. */

@@ -2,15 +2,14 @@ package dev.keymine.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.lattice.RealRule;
 import dev.keymine.report.diff.ResultDiff;
 import dev.keymine.report.file.ResultFile;
 import dev.keymine.report.model.ResultItem;
 import dev.keymine.report.model.ResultReader;
-import dev.keymine.report.query.Expansion;
 import dev.keymine.report.rank.Decomposition;
-import dev.keymine.report.rank.RealDependencies;
-import dev.keymine.report.rank.RealItems;
 import dev.keymine.report.rank.Summary;
+import dev.keymine.report.rank.TableRules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -39,7 +39,8 @@ class JudgmentAgreementTest {
   private static final int MAX_LISTED_COUNT = 10_000;
   private static final String KEY_RHS = "";
   private static final String PRIMARY_KEY = "ADD PRIMARY KEY \\((.*)\\)";
-  private static final String CONTRACT_DEPENDENCY = "\\{lhs: \\[(.*)], rhs: \\[(.*)]}";
+  private static final String CONTRACT_DEPENDENCY =
+      "\\{lhs: \\[(.*)], rhs: \\[(.*)],.* violation_count: 0}";
 
   @TempDir Path directory;
 
@@ -72,7 +73,7 @@ class JudgmentAgreementTest {
       assertSummaryAgrees(summary, realRules);
       assertKeyExportsAgree(result, summary, realRules);
       assertContractAgrees(showResult(result, "contract", Summary.MAX_TOP), summary, realRules);
-      assertDependencyExportsAgree(reader, realRules);
+      assertDecompositionAgrees(reader);
     }
   }
 
@@ -149,7 +150,7 @@ class JudgmentAgreementTest {
   }
 
   @Test
-  void enforcesADependencyThatFollowsOnlyFromAnOmittedOne() throws IOException {
+  void enforcesALookupAndWhatItsMeasureDetermines() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     List<String> lines =
         createTable(
@@ -161,8 +162,9 @@ class JudgmentAgreementTest {
               return "p%d,r%d,t%d,%d.99".formatted(pair / 12, pair % 12, price / 15, price);
             });
     assertThat(showResult(saveProfile("table", lines), "contract", 0))
-        .contains("{lhs: [\"product\", \"region\"], rhs: [\"tier\", \"unit_price\"]}")
-        .containsPattern("# Real, but not enforced.*: unit_price -> tier\n");
+        .contains(
+            "{lhs: [\"product\", \"region\"], rhs: [\"unit_price\"], violation_count: 0}",
+            "{lhs: [\"unit_price\"], rhs: [\"tier\"], violation_count: 0}");
   }
 
   @Test
@@ -208,11 +210,13 @@ class JudgmentAgreementTest {
   }
 
   private static void assertKeyExportsAgree(Path result, Summary summary, Set<Rule> realRules) {
-    List<Set<String>> realKeys =
-        realRules.stream().filter(rule -> rule.rhs.equals(KEY_RHS)).map(Rule::lhs).toList();
+    Set<Set<String>> realKeys =
+        Stream.concat(
+                realRules.stream().filter(rule -> rule.rhs.equals(KEY_RHS)).map(Rule::lhs),
+                listHoldingRules(summary).filter(rule -> rule.rhs.equals(KEY_RHS)).map(Rule::lhs))
+            .collect(Collectors.toSet());
     Map.of(
             "sql", "ADD (?:PRIMARY KEY|UNIQUE)[A-Z ]*\\((.*)\\)",
-            "contract", "\\{columns: \\[(.*)]}",
             "dbt", "(?:      - name: |combination_of_columns: \\[)([^]\n]*)")
         .forEach((format, pattern) ->
             assertThat(parseKeys(showResult(result, format, Summary.MAX_TOP), pattern))
@@ -236,35 +240,41 @@ class JudgmentAgreementTest {
   }
 
   private static void assertContractAgrees(String contract, Summary summary, Set<Rule> realRules) {
-    List<Rule> enforced = parseDependencies(contract, CONTRACT_DEPENDENCY);
-    List<Rule> omitted = parseDependencies(contract, "# Real, but not enforced.*: (.*) -> (.*)");
-    assertThat(realRules).containsAll(enforced).containsAll(omitted);
-    assertThat(parseDependencies(contract, "chance explains it: (.*) -> (.*)"))
-        .noneMatch(realRules::contains);
+    List<Rule> enforced = new ArrayList<>(parseDependencies(contract, CONTRACT_DEPENDENCY));
+    parseKeys(contract, "\\{columns: \\[(.*)],.* violation_count: 0}")
+        .forEach(key -> enforced.add(new Rule(key, KEY_RHS)));
+    assertThat(enforced).containsExactlyInAnyOrderElementsOf(listHoldingRules(summary).toList());
+    // Only a rule that skips NULLs is no minimal item of the result.
     assertThat(realRules)
-        .filteredOn(rule ->
-            !rule.rhs.equals(KEY_RHS)
-                && !computeClosure(rule.lhs, enforced).contains(rule.rhs)
-                && !omitted.contains(mapToRepresentatives(rule, summary)))
+        .containsAll(
+            summary.rules().stream()
+                .filter(rule -> rule.violationCount() == 0 && !rule.skipsNulls())
+                .map(JudgmentAgreementTest::toRule)
+                .toList());
+    List<Rule> allRules = summary.rules().stream().map(JudgmentAgreementTest::toRule).toList();
+    assertThat(realRules)
         .as(contract)
-        .isEmpty();
+        .allMatch(rule -> computeClosure(rule.lhs, allRules).contains(rule.rhs));
   }
 
-  private static void assertDependencyExportsAgree(ResultReader reader, Set<Rule> realRules) {
-    for (RealDependencies.Dependency group :
-        new RealDependencies(reader).findTopGroups(Summary.MAX_TOP)) {
-      assertThat(group.rhs())
-          .as("%s", group)
-          .allMatch(rhs -> realRules.contains(new Rule(Set.copyOf(group.lhs()), rhs)));
-    }
+  private static void assertDecompositionAgrees(ResultReader reader) {
+    TableRules rules = new TableRules(reader);
+    List<Rule> allRules = rules.listRules().stream().map(JudgmentAgreementTest::toRule).toList();
     for (Decomposition.Table table :
-        Decomposition.create(reader, Summary.MAX_TOP, Decomposition.Choices.NONE, List.of())
-            .tables()) {
-      Set<String> key = getNames(reader, table.keyColumns());
-      assertThat(getNames(reader, table.columns()))
-          .as("key=%s", key)
-          .allMatch(rhs -> key.contains(rhs) || realRules.contains(new Rule(key, rhs)));
+        Decomposition.create(reader, rules, Summary.MAX_TOP, Decomposition.Choices.NONE).tables()) {
+      assertThat(computeClosure(getNames(reader, table.keyColumns()), allRules))
+          .containsAll(getNames(reader, table.columns()));
     }
+  }
+
+  private static Stream<Rule> listHoldingRules(Summary summary) {
+    return summary.rules().stream()
+        .filter(rule -> rule.violationCount() == 0)
+        .map(JudgmentAgreementTest::toRule);
+  }
+
+  private static Rule toRule(Summary.Rule rule) {
+    return new Rule(Set.copyOf(rule.lhs()), Objects.requireNonNullElse(rule.rhs(), KEY_RHS));
   }
 
   private static Set<String> getNames(ResultReader reader, BitSet columns) {
@@ -273,22 +283,6 @@ class JudgmentAgreementTest {
 
   private static Stream<Summary.Key> listRealKeys(Summary summary) {
     return summary.keys().stream().filter(key -> !key.accidental());
-  }
-
-  private static Rule mapToRepresentatives(Rule rule, Summary summary) {
-    return new Rule(
-        rule.lhs.stream()
-            .map(name -> findRepresentative(name, summary))
-            .collect(Collectors.toSet()),
-        findRepresentative(rule.rhs, summary));
-  }
-
-  private static String findRepresentative(String name, Summary summary) {
-    return summary.equivalentColumns().stream()
-        .filter(group -> group.contains(name))
-        .map(List::getFirst)
-        .findFirst()
-        .orElse(name);
   }
 
   private static Set<String> computeClosure(Set<String> columns, List<Rule> rules) {
@@ -365,13 +359,9 @@ class JudgmentAgreementTest {
 
   /** {@code diff} reports every unique column, whatever the judgment. */
   private static boolean isAccidentalUniqueColumn(ResultReader reader, ResultItem item) {
-    RealItems realItems = RealItems.create(reader);
-    if (realItems == null || item.rhs() != null || item.lhs().size() != 1) {
-      return false;
-    }
-    int[] column = {reader.getColumnNames().indexOf(item.lhs().getFirst())};
-    Expansion key = new Expansion(List.of(column), Expansion.createKeyRhs());
-    return realItems.selectItems(key, true).countItems() == 0;
+    return item.rhs() == null
+        && item.lhs().size() == 1
+        && !new TableRules(reader).isRealItem(reader.findColumns(item.lhs()), RealRule.KEY);
   }
 
   private static List<String> listLostItems(Path before, Path after) {

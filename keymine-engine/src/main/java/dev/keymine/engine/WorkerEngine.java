@@ -15,6 +15,7 @@ import dev.keymine.engine.join.worker.JoinOperators;
 import dev.keymine.engine.ranking.ColumnDescriber;
 import dev.keymine.engine.result.ResultOperators;
 import dev.keymine.engine.rule.worker.CountOperators;
+import dev.keymine.engine.rule.worker.SampleOperators;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.FinishJob;
 import dev.keymine.engine.runtime.JobRegistry;
@@ -94,6 +95,7 @@ public final class WorkerEngine implements AutoCloseable {
     new MinorityRowOperators(context, shuffles).registerHandlers(router);
     new GroupMeasurer(context, shuffles).registerHandlers(router);
     new CountOperators(context, shuffles).registerHandlers(router);
+    new SampleOperators(context, shuffles).registerHandlers(router);
     new RegionOperators(context, baselines).registerHandlers(router);
     new IncrementalOperators(context, shuffles).registerHandlers(router);
     baselines.registerHandlers(router);

@@ -6,13 +6,29 @@ import java.util.List;
  * The form of a column's values, as the first rows of one shard show it. It tells identifiers from
  * measures in rankings and exports, and never changes which items hold.
  *
- * @param valueSpacing for numbers and times that do not repeat in those rows, a typical gap between
- *     neighboring values in units of their resolution, so 1 for consecutive values; otherwise 0
+ * @param valueSpacing for numbers and times, a typical gap between neighboring values of those rows
+ *     in units of their resolution, so 1 for consecutive values; 0 if it is unknown
  * @param fieldPath for the field of a struct, its name and those of its ancestors, outermost first;
  *     otherwise empty
+ * @param spacedValueCount if the values are in no order, so that the other rows fall into the same
+ *     range, the number of values that have {@code valueSpacing}; otherwise 0
  */
-public record ColumnShape(Kind kind, float valueSpacing, List<String> fieldPath) {
-  public static final ColumnShape UNKNOWN = new ColumnShape(Kind.UNKNOWN, 0, List.of());
+public record ColumnShape(
+    Kind kind, float valueSpacing, List<String> fieldPath, int spacedValueCount) {
+  public static final ColumnShape UNKNOWN = new ColumnShape(Kind.UNKNOWN, 0, List.of(), 0);
+
+  /** Returns whether the values are times or fractional numbers, which name no entity. */
+  public boolean isQuantity() {
+    return kind == Kind.TEMPORAL || kind == Kind.FRACTIONAL;
+  }
+
+  /** Returns the typical gap between all {@code valueCount} values, or 0 if it is unknown. */
+  public double estimateSpacing(long valueCount) {
+    return spacedValueCount == 0 || valueSpacing == 0
+        ? valueSpacing
+        : Math.max(
+            1, (double) valueSpacing * spacedValueCount / Math.max(spacedValueCount, valueCount));
+  }
 
   /** Result files store the names of these constants. */
   public enum Kind {
@@ -22,7 +38,7 @@ public record ColumnShape(Kind kind, float valueSpacing, List<String> fieldPath)
     FRACTIONAL,
     /** Dates, times or timestamps. */
     TEMPORAL,
-    /** Text without spaces. */
+    /** Text without spaces, or digits that are too long or too alike to be quantities. */
     TOKEN,
     TEXT
   }

@@ -11,6 +11,8 @@ import java.util.List;
  */
 public record ColumnStatistics(
     String name, long nullCount, double averageValueBytes, int maxValueBytes, ColumnShape shape) {
+  private static final double MAX_FAILED_LOOKUP_SHARE = 0.01;
+
   public ColumnStatistics(
       String name, long nullCount, double averageValueBytes, int maxValueBytes) {
     this(name, nullCount, averageValueBytes, maxValueBytes, ColumnShape.UNKNOWN);
@@ -19,6 +21,11 @@ public record ColumnStatistics(
   /** Takes the mean for the maximum, which the results of release 0.1.0 do not record. */
   public ColumnStatistics(String name, long nullCount, double averageValueBytes) {
     this(name, nullCount, averageValueBytes, (int) Math.ceil(averageValueBytes));
+  }
+
+  /** Returns whether the column is NULL in more rows than a few failed lookups would explain. */
+  public boolean isOptional(long rowCount) {
+    return nullCount > MAX_FAILED_LOOKUP_SHARE * rowCount;
   }
 
   public boolean isStructField() {

@@ -1,6 +1,7 @@
 package dev.keymine.lattice;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The minimal keys and dependencies of a table, with equivalent columns still merged.
@@ -18,9 +19,8 @@ import java.util.List;
  * @param items all with the same word count; an LHS occurs at most once over all blocks
  * @param checkedLevel levels 0 to this one are fully checked; -1 for none, and the number of
  *     selected columns for a complete result
- * @param lhsStatistics for the non-key left-hand sides with the most redundancy; each one that is
- *     not listed is estimated to have less
- * @param classStatistics by class; empty if the job did not rank its items
+ * @param lhsStatistics for the classes that are no keys, and for some other left-hand sides
+ * @param rules null if the job did not count them, as none before release 0.5.0 did
  */
 public record ProfileResult(
     List<ColumnStatistics> columns,
@@ -33,9 +33,9 @@ public record ProfileResult(
     List<ItemBlock> items,
     int checkedLevel,
     List<LhsStatistics> lhsStatistics,
-    List<ClassStatistics> classStatistics) {
+    @Nullable RealRules rules) {
 
-  /** Creates a result without statistics of its classes. */
+  /** Creates a result without rules. */
   public ProfileResult(
       List<ColumnStatistics> columns,
       long rowCount,
@@ -58,6 +58,43 @@ public record ProfileResult(
         items,
         checkedLevel,
         lhsStatistics,
-        List.of());
+        null);
+  }
+
+  /** Returns a result of only {@code rules}. It is partial, since it lists no minimal item. */
+  public static ProfileResult ofRules(
+      List<ColumnStatistics> columns,
+      long rowCount,
+      int[] selectedColumns,
+      boolean keysOnly,
+      boolean nullsDistinct,
+      RealRules rules) {
+    return new ProfileResult(
+        columns,
+        rowCount,
+        selectedColumns,
+        keysOnly,
+        nullsDistinct,
+        new int[0],
+        List.of(new int[0]),
+        List.of(),
+        Math.min(rules.searchedLevel(), selectedColumns.length - 1),
+        List.of(),
+        rules);
+  }
+
+  public ProfileResult withRules(RealRules newRules) {
+    return new ProfileResult(
+        columns,
+        rowCount,
+        selectedColumns,
+        keysOnly,
+        nullsDistinct,
+        constantColumns,
+        columnClasses,
+        items,
+        checkedLevel,
+        lhsStatistics,
+        newRules);
   }
 }

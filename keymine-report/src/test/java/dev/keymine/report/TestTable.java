@@ -3,14 +3,19 @@ package dev.keymine.report;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
+import dev.keymine.lattice.RealRule;
+import dev.keymine.lattice.RealRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,9 +47,13 @@ public record TestTable(List<String> names, List<List<String>> rows, boolean nul
 
   /** Returns order lines: a line has an order, an order a customer, and a customer a nation. */
   public static TestTable createOrderLines() {
+    return createOrderLines(96);
+  }
+
+  public static TestTable createOrderLines(int rowCount) {
     List<String> lines =
         new ArrayList<>(List.of("order line customer_name customer nation region note"));
-    for (int row = 0; row < 96; row++) {
+    for (int row = 0; row < rowCount; row++) {
       int order = row / 3;
       int customer = order % 8;
       String note = row == 0 ? "-" : "note-" + row;
@@ -97,15 +106,50 @@ public record TestTable(List<String> names, List<List<String>> rows, boolean nul
   }
 
   private long countDistinct(List<Integer> columns) {
-    return rows.stream()
-        .map(row -> columns.stream().map(row::get).toList())
-        .map(values -> nullsDistinct && values.contains(null) ? new Object() : values)
-        .distinct()
-        .count();
+    return rows.stream().map(row -> project(row, columns)).distinct().count();
   }
 
   public ProfileResult computeResult() {
     return computeResult(names.size(), false, true);
+  }
+
+  /** Returns the result of a job that judges every minimal key and small dependency real. */
+  public ProfileResult computeJudgedResult() {
+    ProfileResult result = computeResult();
+    List<RealRule> rules =
+        TestResults.expandResult(result).stream()
+            .filter(item ->
+                item.rhs() < 0
+                    ? !item.lhs().isEmpty()
+                    : item.lhs().size() == 1 && !holdsOnAllRows(item.lhs(), -1))
+            .sorted(Comparator.comparingInt(item -> item.lhs().size()))
+            .map(item -> createRule(item.lhs(), item.rhs()))
+            .toList();
+    return result.withRules(new RealRules(rules, RealRules.MAX_LEVEL, false));
+  }
+
+  /** Returns a rule, or a key if {@code rhs} is -1, with its violations on these rows. */
+  public RealRule createRule(List<Integer> lhs, int rhs) {
+    long keptCount = 0;
+    for (List<List<String>> group :
+        rows.stream().collect(Collectors.groupingBy(row -> project(row, lhs))).values()) {
+      keptCount +=
+          rhs < 0
+              ? 1
+              : Collections.max(
+                  group.stream()
+                      .collect(
+                          Collectors.groupingBy(
+                              row -> project(row, List.of(rhs)), Collectors.counting()))
+                      .values());
+    }
+    return new RealRule(
+        TestResults.toArray(lhs), rhs, rows.size() - keptCount, false, countDistinct(lhs));
+  }
+
+  private Object project(List<String> row, List<Integer> columns) {
+    List<String> values = columns.stream().map(row::get).toList();
+    return nullsDistinct && values.contains(null) ? new Object() : values;
   }
 
   public ProfileResult computeResult(int maxLevel, boolean keysOnly, boolean mergesColumns) {

@@ -58,9 +58,9 @@ class ArchitectureTest {
     "rpc, common",
     "raft, common rpc",
     "report, common lattice",
-    "api, common storage",
+    "api, common lattice storage",
     "engine, common lattice kernel storage rpc report api",
-    "client, common storage rpc report api",
+    "client, common lattice storage rpc report api",
   })
   void moduleUsesOnlyItsAllowedModules(String module, String allowedModules) {
     List<String> usedModules =

@@ -267,11 +267,7 @@ class MachineLossTest {
 
       assertThat(actual.columns()).isEqualTo(expected.columns());
       assertThat(actual.columns().getLast().shape().kind()).isEqualTo(ColumnShape.Kind.TEXT);
-      assertThat(actual.classStatistics())
-          .usingRecursiveComparison()
-          // The default tolerance exceeds the rates.
-          .withComparatorForType(Float::compare, Float.class)
-          .isEqualTo(expected.classStatistics());
+      assertThat(actual.rules()).isNotNull().usingRecursiveComparison().isEqualTo(expected.rules());
     }
   }
 
@@ -516,7 +512,7 @@ class MachineLossTest {
 
       assertThat(((RuleReport.Approximate) expected).items())
           .anyMatch(item -> item.violationCount() == 1);
-      assertThat(search.apply("after")).isEqualTo(expected);
+      assertThat(search.apply("after")).usingRecursiveComparison().isEqualTo(expected);
     }
   }
 

@@ -58,15 +58,21 @@ class RankingMemoryTest {
         }
         assertEqualStatistics(actual.getLast(), expected.getLast());
         assertEqualStatistics(actual.getFirst(), expected.getFirst());
+        // The rules follow the first interim result, before any further level.
+        assertThat(actual.get(1).checkedLevel()).isEqualTo(1);
+        assertThat(actual.get(1).rules())
+            .isNotNull()
+            .usingRecursiveComparison()
+            .isEqualTo(expected.getLast().rules());
       }
     }
   }
 
   private static void assertEqualStatistics(ProfileResult actual, ProfileResult expected) {
-    assertThat(actual.classStatistics()).isNotEmpty();
+    assertThat(actual.lhsStatistics()).isNotEmpty();
     assertThat(actual)
         .usingRecursiveComparison()
-        .comparingOnlyFields("checkedLevel", "columnClasses", "lhsStatistics", "classStatistics")
+        .comparingOnlyFields("checkedLevel", "columnClasses", "lhsStatistics", "rules")
         .isEqualTo(expected);
   }
 

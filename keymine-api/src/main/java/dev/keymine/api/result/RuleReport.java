@@ -5,6 +5,7 @@ import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.Rule;
 import dev.keymine.api.RuleTask;
+import dev.keymine.lattice.ProfileResult;
 import dev.keymine.storage.spi.Snapshot;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,8 @@ public sealed interface RuleReport
    * @param columnCount the selected columns, and so the highest level
    * @param checkedLevel levels 0 to this one are fully checked; -1 for none
    * @param items by level, and then in table order
+   * @param realRules the real rules within the limit, without items; null if the job ended before
+   *     them
    */
   record Approximate(
       long rowCount,
@@ -73,7 +76,8 @@ public sealed interface RuleReport
       int columnCount,
       int maxLhs,
       int checkedLevel,
-      List<ApproximateItem> items)
+      List<ApproximateItem> items,
+      @Nullable ProfileResult realRules)
       implements RuleReport {
     /** Returns the report of a search with {@code options} that has checked no level. */
     public static Approximate createEmpty(Snapshot snapshot, JobOptions options) {
@@ -88,7 +92,8 @@ public sealed interface RuleReport
           columnCount,
           Math.min(columnCount, options.maxLhs() < 0 ? RuleTask.DEFAULT_MAX_LHS : options.maxLhs()),
           -1,
-          List.of());
+          List.of(),
+          null);
     }
   }
 

@@ -40,7 +40,7 @@ public record ReportResult(JsonObject report) implements ResultSource {
       throw createFilterError();
     }
     ReportFormat.parse(name, report.getEnum("kind", JobType.CHECK))
-        .writeReport(report, options.top(), output);
+        .writeReport(report, options, output);
   }
 
   @Override

@@ -3,10 +3,12 @@ package dev.keymine.client.format;
 import static dev.keymine.report.format.Phrases.formatCount;
 
 import dev.keymine.client.json.JsonObject;
-import dev.keymine.client.json.NullSemantics;
-import dev.keymine.report.format.ContractLines;
+import dev.keymine.client.json.RealRulesJson;
 import dev.keymine.report.format.Phrases;
+import dev.keymine.report.format.RuleText;
 import dev.keymine.report.model.Names;
+import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.rank.TableRules;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +37,8 @@ final class ApproximateText {
                         items.size() - keyCount, "minimal dependency", "minimal dependencies"),
                     formatCount(report.getLong("max_violations"), "row", "rows"),
                     describeLevels(report)));
+    ResultReader rules = RealRulesJson.findRules(report);
+    text.append(rules == null ? "" : RuleText.formatRules(new TableRules(rules), top == 0));
     for (boolean keys : List.of(true, false)) {
       List<JsonObject> broken =
           rankItems(items, keys).stream()
@@ -43,8 +47,8 @@ final class ApproximateText {
       if (!broken.isEmpty()) {
         int shownCount = Math.min(broken.size(), top == 0 ? DEFAULT_TOP : top);
         text.append(
-            "\n%s that some rows break (%d of %s, by size and rows to remove)\n"
-                .formatted(keys ? "Keys" : "Dependencies", shownCount, formatCount(broken.size())));
+            "\nMinimal %s that some rows break, real or not (%d of %s, by size and rows to remove)\n"
+                .formatted(keys ? "keys" : "dependencies", shownCount, formatCount(broken.size())));
         for (JsonObject item : broken.subList(0, shownCount)) {
           text.append(
               "%9s  %s\n"
@@ -69,39 +73,6 @@ final class ApproximateText {
               Integer.toString(item.getList("lhs").size()),
               item.hasValue("rhs") ? '"' + Names.formatCsvName(item.getString("rhs")) + '"' : "",
               item.getLong("violation_count") + "\n"));
-    }
-    return text.toString();
-  }
-
-  /** Each rule tolerates as many violations as it has now. */
-  static String formatContract(JsonObject report, int top) {
-    StringBuilder text =
-        new StringBuilder(
-                "# The smallest rules of an approximate search, which may be accidental: review before use.\n")
-            .append("# " + describeLevels(report) + "\n")
-            .append(
-                ContractLines.formatHeader(
-                    report.getLong("row_count"), NullSemantics.isDistinct(report)));
-    for (boolean keys : List.of(true, false)) {
-      List<JsonObject> items =
-          rankItems(report.getObjects("items"), keys).stream()
-              .filter(item -> !keys || !item.getList("lhs").isEmpty())
-              .toList();
-      int shownCount = Math.min(items.size(), top == 0 ? DEFAULT_TOP : top);
-      if (shownCount < items.size()) {
-        text.append(
-            "# The top %d of %s; --top N changes the number.\n"
-                .formatted(shownCount, formatCount(items.size())));
-      }
-      text.append(keys ? "keys:\n" : "dependencies:\n");
-      items
-          .subList(0, shownCount)
-          .forEach(item ->
-              text.append(
-                  ContractLines.formatRule(
-                      item.getStrings("lhs"),
-                      keys ? List.of() : List.of(item.getString("rhs")),
-                      item.getLong("violation_count"))));
     }
     return text.toString();
   }

@@ -29,6 +29,11 @@ import org.yaml.snakeyaml.resolver.Resolver;
 
 /** The JSON and YAML forms of a {@link Contract}, which have the same fields. */
 public final class ContractJson {
+  /**
+   * The count that a profile found. It informs the reader of a contract, and a check ignores it.
+   */
+  private static final String NOTED_COUNT = "violation_count";
+
   /** Above the size of a request, so that only aliases reach it. */
   private static final int MAX_EXPANDED_LENGTH = 5 << 20;
 
@@ -114,13 +119,14 @@ public final class ContractJson {
         "nulls");
     List<Rule> rules = new ArrayList<>();
     for (JsonObject key : getRules(contract, "keys", "{columns: [order_id, line_number]}")) {
-      key.allowOnly("columns", "max_violations", "name", "severity", "where", "nulls");
+      key.allowOnly("columns", "max_violations", "name", "severity", "where", "nulls", NOTED_COUNT);
       rules.add(decodeRule(key, "columns"));
     }
     long nameCount = 0;
     for (JsonObject dependency :
         getRules(contract, "dependencies", "{lhs: [postcode], rhs: [city]}")) {
-      dependency.allowOnly("lhs", "rhs", "max_violations", "name", "severity", "where", "nulls");
+      dependency.allowOnly(
+          "lhs", "rhs", "max_violations", "name", "severity", "where", "nulls", NOTED_COUNT);
       List<String> lhs = decodeNames(dependency, "lhs");
       List<String> rhsColumns = decodeNames(dependency, "rhs");
       if (rhsColumns.isEmpty()) {

@@ -61,6 +61,9 @@ public final class RuleReportJson {
         .set("max_lhs", report.maxLhs())
         .set("checked_level", report.checkedLevel())
         .set(
+            "real_rules",
+            report.realRules() == null ? null : RealRulesJson.encodeRules(report.realRules()))
+        .set(
             "items",
             report.items().stream()
                 .map(item ->

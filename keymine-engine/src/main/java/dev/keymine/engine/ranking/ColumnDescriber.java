@@ -57,7 +57,6 @@ public final class ColumnDescriber {
             shapes[i] =
                 ValueShapes.describeValues(
                     rows.valuesByColumn.get(i),
-                    request.shard().rowCount(),
                     fieldPaths.getOrDefault(schema.columns().get(i).name(), List.of())));
     return List.of(shapes);
   }

@@ -6,6 +6,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeSet;
@@ -31,34 +33,75 @@ final class ValueShapes {
 
   private static final Pattern DIGITS = Pattern.compile("\\d+");
 
+  /** The seconds from 2001 to 2033 since 1970, or their thousandths down to nanoseconds. */
+  private static final Pattern EPOCH_TIME = Pattern.compile("1\\d{9}(\\d{3}){0,3}");
+
+  /** Account and telephone numbers have at least this many digits. */
+  private static final int MIN_CODE_LENGTH = 10;
+
+  private static final int MIN_RANDOM_ID_LENGTH = 14;
+
+  /** Closer numbers may be a shuffled sequence, which their spacing shows. */
+  private static final double MIN_CODE_SPACING = 10_000;
+
+  /** The gaps of fewer values often have a common divisor by chance. */
+  private static final int MIN_SPACED_COUNT = 5;
+
+  private static final int MAX_COUNTER_VALUE = 100;
+
   private ValueShapes() {}
 
-  /**
-   * Describes a column.
-   *
-   * @param values the first values that are not NULL, in file order
-   * @param rowCount the rows of that file
-   */
-  static ColumnShape describeValues(List<String> values, long rowCount, List<String> fieldPath) {
+  /** Describes a column by its first {@code values} that are not NULL, in file order. */
+  static ColumnShape describeValues(List<String> values, List<String> fieldPath) {
     List<String> distinctValues = new ArrayList<>(new LinkedHashSet<>(values));
     Kind kind =
         classifyValues(
             distinctValues.subList(0, Math.min(distinctValues.size(), CLASSIFIED_COUNT)));
     List<BigDecimal> numbers = new ArrayList<>();
-    if (kind != Kind.TOKEN && kind != Kind.TEXT && distinctValues.size() == values.size()) {
-      for (String value : values) {
+    if (kind != Kind.TOKEN && kind != Kind.TEXT) {
+      for (String value : distinctValues) {
         BigDecimal number = kind == Kind.TEMPORAL ? parseTime(value) : parseNumber(value);
         if (number != null) {
           numbers.add(number);
         }
       }
     }
-    double spacing = measureSpacing(numbers);
-    if (kind == Kind.INTEGER && spacing > 0 && isUnordered(numbers)) {
-      // The remaining rows fall into the same range.
-      spacing = Math.max(1, spacing * numbers.size() / rowCount);
+    if (numbers.size() < MIN_SPACED_COUNT) {
+      return describeFewNumbers(kind, numbers, fieldPath);
     }
-    return new ColumnShape(kind, (float) Math.min(spacing, Float.MAX_VALUE), fieldPath);
+    float spacing = (float) Math.min(measureSpacing(numbers), Float.MAX_VALUE);
+    if (kind != Kind.INTEGER || spacing == 0 || !isUnordered(numbers)) {
+      return new ColumnShape(kind, spacing, fieldPath, 0);
+    }
+    return spacing >= MIN_CODE_SPACING && areCodes(numbers)
+        ? new ColumnShape(Kind.TOKEN, 0, fieldPath, 0)
+        : new ColumnShape(kind, spacing, fieldPath, numbers.size());
+  }
+
+  /** Describes the first values of a sorted column, which may be a counter. */
+  private static ColumnShape describeFewNumbers(
+      Kind kind, List<BigDecimal> numbers, List<String> fieldPath) {
+    DoubleSummaryStatistics range =
+        numbers.stream().mapToDouble(BigDecimal::doubleValue).summaryStatistics();
+    if (numbers.size() > 1 && range.getMax() - range.getMin() < numbers.size()) {
+      return new ColumnShape(kind, 1, fieldPath, 0);
+    }
+    // A small number fits a counter that starts at 0 or 1, if the column has that many values.
+    return kind == Kind.INTEGER
+            && numbers.size() == 1
+            && range.getMin() >= 0
+            && range.getMax() <= MAX_COUNTER_VALUE
+        ? new ColumnShape(kind, (float) Math.max(1, range.getMax()), fieldPath, 1)
+        : new ColumnShape(kind, 0, fieldPath, 0);
+  }
+
+  /** Quantities differ in length, and are shorter than random ids. */
+  private static boolean areCodes(List<BigDecimal> numbers) {
+    IntSummaryStatistics lengths =
+        numbers.stream().mapToInt(BigDecimal::precision).summaryStatistics();
+    return (lengths.getAverage() >= MIN_RANDOM_ID_LENGTH
+            || (lengths.getMin() >= MIN_CODE_LENGTH && lengths.getMin() == lengths.getMax()))
+        && !numbers.stream().allMatch(number -> EPOCH_TIME.matcher(number.toString()).matches());
   }
 
   /** A minority of other values, such as the marker {@code NA}, does not change the kind. */

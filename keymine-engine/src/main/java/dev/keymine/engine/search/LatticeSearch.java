@@ -7,6 +7,9 @@ import dev.keymine.engine.driver.JobStatisticsCollector;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.rule.discovery.GroupSample;
+import dev.keymine.engine.rule.discovery.GroupSampler;
+import dev.keymine.engine.rule.driver.RuleDiscovery;
 import dev.keymine.engine.search.cost.CostModel;
 import dev.keymine.engine.search.fingerprint.driver.BasisSearch;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
@@ -21,14 +24,12 @@ import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.ColumnSet;
-import dev.keymine.lattice.ColumnShape;
-import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
-import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.lattice.RealRules;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -69,8 +70,12 @@ final class LatticeSearch implements AutoCloseable {
   /** The full sample, if the job needs a ranking, which must not depend on {@link #memoryBytes}. */
   private @Nullable RowSample rankingSample;
 
-  private LhsRanker.Ranking ranking = LhsRanker.Ranking.EMPTY;
-  private List<ColumnShape> columnShapes = List.of();
+  private List<LhsStatistics> lhsStatistics = List.of();
+
+  /** Proposes the {@link #rules}, and is null before and after. */
+  private @Nullable GroupSample ruleSample;
+
+  private @Nullable RealRules rules;
 
   /** Whether {@link #levelOneCheckpoint} is an earlier driver's, with the sets of any pass. */
   private boolean resumed;
@@ -132,21 +137,7 @@ final class LatticeSearch implements AutoCloseable {
 
   /** Returns the verified items. No other thread may be searching. */
   ProfileResult getResult() {
-    List<ColumnStatistics> columns = new ArrayList<>();
     Encoding encoding = session.table.findEncoding();
-    for (TableColumn column : session.snapshot.schema().columns()) {
-      Encoding.Column encoded = encoding == null ? null : encoding.columns().get(columns.size());
-      long nullCount = encoded == null ? 0 : encoded.nullCount();
-      columns.add(
-          new ColumnStatistics(
-              column.name(),
-              nullCount,
-              encoded == null
-                  ? 0
-                  : (double) encoded.valueBytes() / Math.max(1, session.rowCount - nullCount),
-              encoded == null ? 0 : encoded.maxValueBytes(),
-              columnShapes.isEmpty() ? ColumnShape.UNKNOWN : columnShapes.get(columns.size())));
-    }
     SearchSpace space = state != null ? state.space : levelZeroSpace;
     int[] constants = space == null ? new int[0] : space.constantColumns();
     List<ItemBlock> blocks = results == null ? List.of() : results.blocks();
@@ -155,15 +146,16 @@ final class LatticeSearch implements AutoCloseable {
       constants = selectedColumns;
       blocks = List.of(Item.toBlock(1, List.of(new Item(empty, empty.with(ItemBlock.KEY_BIT)))));
     }
-    if (ranking.classStatistics().isEmpty()
+    if (lhsStatistics.isEmpty()
         && state != null
         && rankingSample != null
         && session.listener.needsRanking()) {
-      // An interim or timed-out result must also tell real items from accidental ones.
-      ranking = LhsRanker.rankLeftHandSides(session, state, rankingSample, null, List.of());
+      // The summary of an interim or timed-out result needs estimates.
+      lhsStatistics =
+          LhsRanker.rankLeftHandSides(session, state, rankingSample, null, List.of(), List.of());
     }
     return new ProfileResult(
-        columns,
+        RuleDiscovery.describeColumns(session),
         session.rowCount,
         selectedColumns,
         session.options.keysOnly(),
@@ -172,8 +164,8 @@ final class LatticeSearch implements AutoCloseable {
         space == null ? List.of(new int[0]) : space.classes(),
         blocks,
         Math.min(getCheckedLevel(), selectedColumns.length),
-        ranking.lhsStatistics(),
-        ranking.classStatistics());
+        lhsStatistics,
+        rules);
   }
 
   @Override
@@ -193,9 +185,6 @@ final class LatticeSearch implements AutoCloseable {
   }
 
   private void runOnEncoding() {
-    if (columnShapes.isEmpty() && session.listener.needsRanking()) {
-      columnShapes = session.snapshot.columnShapes();
-    }
     session.phases.startPhase("seed");
     session
         .context
@@ -211,6 +200,9 @@ final class LatticeSearch implements AutoCloseable {
       rankingSample.releaseStorage();
     }
     rankingSample = fullSample;
+    if (rules == null && targetLevel > 0 && session.listener.needsRanking()) {
+      ruleSample = GroupSampler.collectSample(session, selectedColumns, memoryBytes / 4);
+    }
     if (!history.loadBaseline(sample)) {
       shuffler.retainSmallTable(selectedColumns);
     }
@@ -234,6 +226,7 @@ final class LatticeSearch implements AutoCloseable {
       adoptReducedState(reduced, Checkpoint.captureState(reduced, session.compute));
     }
     saveProgress();
+    findRules();
     session.phases.startPhase("search");
     try {
       searchLevels(sample);
@@ -245,6 +238,19 @@ final class LatticeSearch implements AutoCloseable {
     ranked = true;
     if (!allLevelsTooLarge) {
       history.saveBaseline(Objects.requireNonNull(state));
+    }
+  }
+
+  /** Runs before the long passes, so that every later interim result has the rules. */
+  private void findRules() {
+    if (ruleSample != null) {
+      reportInterimResult();
+      session.phases.startPhase("rules");
+      rules =
+          RuleDiscovery.findRules(session, ruleSample, Objects.requireNonNull(state)::isVerified);
+      ruleSample = null;
+      // The same levels are reported again, with the rules.
+      reportedLevel = 0;
     }
   }
 
@@ -452,9 +458,14 @@ final class LatticeSearch implements AutoCloseable {
 
     SearchState searchState = Objects.requireNonNull(state);
     FingerprintValidator narrow = createRegionSearch(searchState, sample).getFingerprintValidator();
-    ranking =
+    lhsStatistics =
         LhsRanker.rankLeftHandSides(
-            session, searchState, Objects.requireNonNull(rankingSample), narrow, blocks);
+            session,
+            searchState,
+            Objects.requireNonNull(rankingSample),
+            narrow,
+            blocks,
+            rules == null ? List.of() : rules.rules());
   }
 
   private void saveProgress() {

@@ -53,7 +53,7 @@ record StoredLevels(
     return new StoredLevels(
         output.getMaxLevel(),
         items,
-        items.listLowestLevels(LhsRanker.MAX_JUDGED_COUNT),
+        items.listLowestLevels(LhsRanker.MAX_COMPARED_COUNT),
         countImplicitItems(session, state).add(items.countItems()));
   }
 

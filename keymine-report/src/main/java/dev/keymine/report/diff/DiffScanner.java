@@ -7,7 +7,7 @@ import dev.keymine.report.model.ItemSet;
 import dev.keymine.report.model.ResultItem;
 import dev.keymine.report.model.ResultReader;
 import dev.keymine.report.query.Expansion;
-import dev.keymine.report.rank.RealItems;
+import dev.keymine.report.rank.TableRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,12 +21,15 @@ import org.jspecify.annotations.Nullable;
  * the other result treats alike, so columns that are equivalent in both stay merged.
  */
 final class DiffScanner {
+  /** On fewer rows, chance also explains many rules that are real. */
+  private static final long MIN_JUDGED_ROW_COUNT = 1000;
+
   private final ItemSet items;
   private final ResultOracle oracle;
   private final int limit;
 
   /** Null if every change is reported. */
-  private final @Nullable RealItems realItems;
+  private final @Nullable TableRules rules;
 
   /** For each table column, its class in the oracle. */
   private final int[] oracleClasses;
@@ -41,7 +44,10 @@ final class DiffScanner {
       int maxLevel,
       int limit,
       boolean includesAccidental) {
-    realItems = includesAccidental ? null : RealItems.create(reader);
+    rules =
+        includesAccidental || reader.getHeader().rowCount() < MIN_JUDGED_ROW_COUNT
+            ? null
+            : new TableRules(reader);
     oracle = new ResultOracle(other, maxLevel);
     this.limit = limit;
     items = reader.selectItems(ItemFilter.limitLevel(null, maxLevel));
@@ -122,12 +128,10 @@ final class DiffScanner {
         boolean changed = verdict == Verdict.IMPLIED || verdict == Verdict.VIOLATED;
         // A table has few unique columns, so none is hidden on a statistical judgment.
         boolean isUniqueColumn = depth == 1 && part.columns()[0] == ResultItem.NO_RHS;
-        if (!changed || realItems == null || isUniqueColumn) {
+        if (!changed || rules == null || isUniqueColumn) {
           tally.addItems(verdict, expansion);
         } else {
-          // The key bit is the lowest, so its part is the first.
-          boolean hasKeyLhs = rhsParts.getFirst().columns()[0] == ResultItem.NO_RHS;
-          Expansion real = realItems.selectItems(expansion, hasKeyLhs);
+          Expansion real = rules.selectRealItems(expansion);
           long realCount = real.countItems();
           if (realCount > 0) {
             tally.addItems(verdict, real);

@@ -1,11 +1,12 @@
 package dev.keymine.report.file;
 
-import dev.keymine.lattice.ClassStatistics;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ItemCounts;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
+import dev.keymine.lattice.RealRule;
+import dev.keymine.lattice.RealRules;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything in a result file but the items.
@@ -57,22 +59,12 @@ record ResultFooter(
     }
     writeIndexes(
         output, header.columns().stream().mapToInt(ColumnStatistics::maxValueBytes).toArray());
-    output.writeInt(header.classStatistics().size());
-    for (ClassStatistics statistics : header.classStatistics()) {
-      output.writeLong(statistics.distinctCount());
-      output.writeBoolean(statistics.exact());
-      output.writeFloat(statistics.agreeRate());
-      output.writeInt(statistics.comparedPairCount());
-      output.writeInt(statistics.violationRates().length);
-      for (float rate : statistics.violationRates()) {
-        output.writeFloat(rate);
-      }
-    }
-    writeShapesAndRemovals(output);
+    writeShapes(output);
+    writeRules(output, header.rules());
     return bytes.toByteArray();
   }
 
-  private void writeShapesAndRemovals(DataOutputStream output) throws IOException {
+  private void writeShapes(DataOutputStream output) throws IOException {
     for (ColumnStatistics column : header.columns()) {
       output.writeUTF(column.shape().kind().name());
       output.writeFloat(column.shape().valueSpacing());
@@ -80,39 +72,32 @@ record ResultFooter(
       for (String name : column.shape().fieldPath()) {
         writeName(output, name);
       }
-    }
-    for (ClassStatistics statistics : header.classStatistics()) {
-      output.writeInt(statistics.removalCounts().size());
-      for (ClassStatistics.RemovalCount count : statistics.removalCounts()) {
-        output.writeInt(count.rhs());
-        output.writeLong(count.rowCount());
-      }
+      output.writeInt(column.shape().spacedValueCount());
     }
   }
 
-  private static void readShapesAndRemovals(
-      DataInputStream input, List<ColumnStatistics> columns, List<ClassStatistics> classes)
+  private static void writeRules(DataOutputStream output, @Nullable RealRules rules)
       throws IOException {
-    for (int i = 0; i < columns.size(); i++) {
-      ColumnShape shape =
-          new ColumnShape(
-              ColumnShape.Kind.valueOf(input.readUTF()),
-              input.readFloat(),
-              readList(input, ResultFooter::readName));
-      columns.set(i, columns.get(i).withShape(shape));
+    output.writeBoolean(rules != null);
+    if (rules == null) {
+      return;
     }
-    for (int i = 0; i < classes.size(); i++) {
-      for (int remaining = input.readInt(); remaining > 0; remaining--) {
-        classes.set(i, classes.get(i).withRemovalCount(input.readInt(), input.readLong()));
-      }
+    output.writeInt(rules.rules().size());
+    for (RealRule rule : rules.rules()) {
+      writeIndexes(output, rule.lhs());
+      output.writeInt(rule.rhs());
+      output.writeLong(rule.violationCount());
+      output.writeBoolean(rule.skipsNulls());
+      output.writeLong(rule.valueCountEstimate());
     }
+    output.writeInt(rules.searchedLevel());
+    output.writeBoolean(rules.truncated());
   }
 
   /** Decodes {@code bytes}, whose checksum the caller has verified. */
   static ResultFooter decode(byte[] bytes, int version) throws IOException {
     DataInputStream input = new DataInputStream(new ByteArrayInputStream(bytes));
     List<ColumnStatistics> columns = readList(input, ResultFooter::readColumn);
-    List<ClassStatistics> classStatistics = new ArrayList<>();
     ProfileResult header =
         new ProfileResult(
             columns,
@@ -125,8 +110,7 @@ record ResultFooter(
             List.of(),
             input.readInt(),
             readList(
-                input, in -> new LhsStatistics(readIndexes(in), in.readLong(), in.readBoolean())),
-            classStatistics);
+                input, in -> new LhsStatistics(readIndexes(in), in.readLong(), in.readBoolean())));
     ItemCounts counts = new ItemCounts(input.readLong(), input.readLong());
     String checksum = input.readUTF();
     int classCount = header.columnClasses().size();
@@ -142,31 +126,42 @@ record ResultFooter(
                 column.name(), column.nullCount(), column.averageValueBytes(), maxValueBytes[i]));
       }
     }
-    if (version > 1 || input.available() > 0) {
-      classStatistics.addAll(
-          readList(
-              input,
-              in ->
-                  new ClassStatistics(
-                      in.readLong(),
-                      in.readBoolean(),
-                      in.readFloat(),
-                      in.readInt(),
-                      readRates(in),
-                      List.of())));
+    if (version == 2) {
+      skipClassRates(input);
     }
-    if (version > 1) {
-      readShapesAndRemovals(input, columns, classStatistics);
+    for (int i = 0; i < columns.size() && version > 1; i++) {
+      ColumnShape shape =
+          new ColumnShape(
+              ColumnShape.Kind.valueOf(input.readUTF()),
+              input.readFloat(),
+              readList(input, ResultFooter::readName),
+              version > 2 ? input.readInt() : 0);
+      columns.set(i, columns.get(i).withShape(shape));
+    }
+    if (version > 2 && input.readBoolean()) {
+      header =
+          header.withRules(
+              new RealRules(
+                  readList(input, ResultFooter::readRule), input.readInt(), input.readBoolean()));
     }
     return new ResultFooter(header, counts, checksum, blocks);
   }
 
-  private static float[] readRates(DataInputStream input) throws IOException {
-    float[] rates = new float[input.readInt()];
-    for (int i = 0; i < rates.length; i++) {
-      rates[i] = input.readFloat();
+  /** Version 2 has sampled rates for each class, and a copy of its distinct count. */
+  private static void skipClassRates(DataInputStream input) throws IOException {
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      input.skipNBytes(Long.BYTES + 1 + Float.BYTES + Integer.BYTES);
+      input.skipNBytes((long) input.readInt() * Float.BYTES);
     }
-    return rates;
+  }
+
+  private static RealRule readRule(DataInputStream input) throws IOException {
+    return new RealRule(
+        readIndexes(input),
+        input.readInt(),
+        input.readLong(),
+        input.readBoolean(),
+        input.readLong());
   }
 
   private interface ElementReader<T> {

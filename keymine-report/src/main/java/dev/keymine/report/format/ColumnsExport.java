@@ -1,7 +1,11 @@
 package dev.keymine.report.format;
 
-import dev.keymine.lattice.ClassStatistics;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
+import dev.keymine.report.model.Blocks;
+import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.model.ItemKind;
 import dev.keymine.report.model.Names;
 import dev.keymine.report.model.ResultReader;
 import java.util.Arrays;
@@ -16,10 +20,17 @@ final class ColumnsExport {
     Arrays.fill(groupCounts, -1);
     Arrays.stream(header.constantColumns())
         .forEach(column -> groupCounts[column] = Math.min(1, header.rowCount()));
-    for (int index = 0; index < header.classStatistics().size(); index++) {
-      ClassStatistics statistics = header.classStatistics().get(index);
-      for (int column : header.columnClasses().get(index)) {
-        groupCounts[column] = statistics.exact() ? statistics.distinctCount() : -1;
+    for (ItemBlock block :
+        reader.selectItems(ItemFilter.limitLevel(ItemKind.KEY, 1)).mapBlocks(keys -> keys)) {
+      for (int i = 0; i < block.size(); i++) {
+        if (Blocks.isKey(block, i)) {
+          setCounts(header, groupCounts, Blocks.listBits(block.lhs(), i), header.rowCount());
+        }
+      }
+    }
+    for (LhsStatistics statistics : header.lhsStatistics()) {
+      if (statistics.exact()) {
+        setCounts(header, groupCounts, statistics.classIndexes(), statistics.distinctCount());
       }
     }
     StringBuilder csv = new StringBuilder("column,row_count,distinct_count,null_count\n");
@@ -35,6 +46,13 @@ final class ColumnsExport {
                   header.checkedLevel() < 0 ? "" : Long.toString(nullCount)));
     }
     return csv.toString();
+  }
+
+  /** Sets the count of each column of {@code lhs}, if that is a single class. */
+  private static void setCounts(ProfileResult header, long[] counts, int[] lhs, long count) {
+    if (lhs.length == 1) {
+      Arrays.stream(header.columnClasses().get(lhs[0])).forEach(column -> counts[column] = count);
+    }
   }
 
   private static String formatName(String name) {

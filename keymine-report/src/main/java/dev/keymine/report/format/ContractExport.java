@@ -4,45 +4,35 @@ import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.report.model.Names;
 import dev.keymine.report.model.ResultReader;
-import dev.keymine.report.rank.RealDependencies;
+import dev.keymine.report.rank.KeyRanker;
 import dev.keymine.report.rank.Summary;
+import dev.keymine.report.rank.TableRules;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
-/** The real keys and dependencies as a first contract for {@code keymine check}. */
+/** The real rules as a first contract for {@code keymine check}. Every name is quoted. */
 final class ContractExport {
-  private static final int DEFAULT_KEY_COUNT = 20;
+  /** A broken rule tolerates this many times its violations, beside their random variation. */
+  private static final double TOLERATED_GROWTH = 1.1;
 
   private ContractExport() {}
 
   static String format(ResultReader reader, FormatOptions options) {
     ProfileResult header = reader.getHeader();
-    ExportedKeys keys =
-        ExportedKeys.select(reader, options.top() == 0 ? DEFAULT_KEY_COUNT : options.top());
-    for (Summary.DependencyGroup group : Summary.create(reader, options.top()).dependencies()) {
-      if (group.accidental()) {
-        keys.notes()
-            .add(
-                "Not enforced, because chance explains it: %s -> %s"
-                    .formatted(Names.formatNames(group.lhs()), Names.formatNames(group.rhs())));
-      }
-    }
-    if (!header.keysOnly()) {
-      keys.notes().add("Of the accidental dependencies, only top-ranked ones are named.");
-    }
-    RealDependencies.Cover cover = new RealDependencies(reader).findCover();
-    for (RealDependencies.Dependency dependency : cover.inverted()) {
-      keys.notes()
-          .add(
-              "Real, but not enforced, because it may invert a formula or start from a measure: %s -> %s"
-                  .formatted(
-                      Names.formatNames(dependency.lhs()), Names.formatNames(dependency.rhs())));
-    }
-    if (cover.truncated()) {
-      keys.notes()
-          .add(
-              "INCOMPLETE: the result has too many real dependencies, so those with the largest LHS"
-                  + " or the least evidence are missing. Profile fewer columns at a time.");
+    TableRules rules = new TableRules(reader);
+    List<String> notes = ExportedKeys.createNotes(rules);
+    notes.addAll(
+        ExportedKeys.describeOtherKeys(
+            reader, rules, new KeyRanker(reader, rules).findTopKeys(options.getExportCount())));
+    if (rules.listRules().stream().anyMatch(rule -> rule.violationCount() > 0)) {
+      notes.add("A rule with max_violations does not hold: violation_count rows break it now.");
     }
     // A result without a checked level has no counts of NULLs either.
     List<String> notNull =
@@ -51,16 +41,61 @@ final class ContractExport {
             .filter(column -> column.nullCount() == 0 && header.checkedLevel() >= 0)
             .map(ColumnStatistics::name)
             .toList();
+    // Half of the rows are required, so that a table that lost most of them does not pass.
     StringBuilder yaml =
-        new StringBuilder(Phrases.formatExportHeader(reader, "#", keys.notes()))
-            .append(ContractLines.formatHeader(header.rowCount(), header.nullsDistinct()))
-            .append("not_null: " + ContractLines.formatList(notNull) + "\nkeys:\n");
-    keys.realKeys()
-        .forEach(key -> yaml.append(ContractLines.formatRule(key.columns(), List.of(), 0)));
+        new StringBuilder(Phrases.formatExportHeader(reader, "#", notes))
+            .append("min_rows: " + Math.max(1, header.rowCount() / 2) + "\n")
+            .append(header.nullsDistinct() ? "nulls: distinct\n" : "")
+            .append("not_null: " + formatList(notNull) + "\nkeys:\n");
+    rules
+        .listKeys()
+        .forEach(key ->
+            yaml.append(formatRule("columns: " + formatList(key.lhs()), key, header.rowCount())));
     yaml.append("dependencies:\n");
-    for (RealDependencies.Dependency dependency : cover.enforced()) {
-      yaml.append(ContractLines.formatRule(dependency.lhs(), dependency.rhs(), 0));
+    for (TableRules.Group group : TableRules.groupDependencies(rules.listRules())) {
+      Map<List<?>, List<Summary.Rule>> rulesBySettings =
+          group.rules().stream()
+              .sorted(Comparator.comparingLong(Summary.Rule::violationCount))
+              .collect(
+                  Collectors.groupingBy(
+                      rule -> List.of(rule.violationCount(), rule.skipsNulls()),
+                      LinkedHashMap::new,
+                      Collectors.toList()));
+      for (List<Summary.Rule> alike : rulesBySettings.values()) {
+        String rhs = formatList(new TableRules.Group(group.lhs(), alike).listRhs());
+        yaml.append(
+            formatRule(
+                "lhs: " + formatList(group.lhs()) + ", rhs: " + rhs,
+                alike.getFirst(),
+                header.rowCount()));
+      }
     }
     return yaml.toString();
+  }
+
+  static String formatList(List<String> names) {
+    return names.stream().map(Names::quote).collect(Collectors.joining(", ", "[", "]"));
+  }
+
+  private static String formatRule(String columns, Summary.Rule rule, long rowCount) {
+    long count = rule.violationCount();
+    return "  - {"
+        + columns
+        + (rule.skipsNulls() ? ", nulls: skip" : "")
+        + ", violation_count: "
+        + count
+        + (count == 0 ? "" : ", max_violations: " + formatTolerance(count, rowCount))
+        + "}\n";
+  }
+
+  /** Returns a percentage, which still fits a table that has grown. */
+  private static String formatTolerance(long violationCount, long rowCount) {
+    double toleratedCount =
+        TOLERATED_GROWTH * violationCount + 3 * Math.sqrt((double) violationCount);
+    return BigDecimal.valueOf(Math.min(99, 100 * toleratedCount / rowCount))
+            .round(new MathContext(2, RoundingMode.CEILING))
+            .stripTrailingZeros()
+            .toPlainString()
+        + "%";
   }
 }

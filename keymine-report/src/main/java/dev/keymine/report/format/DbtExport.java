@@ -4,12 +4,11 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.report.model.Names;
 import dev.keymine.report.model.ResultReader;
-import dev.keymine.report.rank.Summary;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** The top-ranked keys as the data tests of a dbt properties file. */
+/** The real keys that hold, as the data tests of a dbt properties file. */
 final class DbtExport {
   /**
    * Names that dbt would evaluate: it renders values as Jinja, calls arguments that look like its
@@ -32,7 +31,7 @@ final class DbtExport {
     List<String> notes = exported.notes();
     StringBuilder columnTests = new StringBuilder();
     StringBuilder modelTests = new StringBuilder();
-    for (Summary.Key key : exported.realKeys()) {
+    for (ExportedKeys.Key key : exported.realKeys()) {
       if (key.columns().stream().anyMatch(DbtExport::isUnsafe)) {
         notes.add(
             "Omitted, because dbt would evaluate a column name as code: "
@@ -58,7 +57,7 @@ final class DbtExport {
     return UNSAFE_NAME.matcher(name).find();
   }
 
-  private static String formatColumnTest(ResultReader reader, Summary.Key key) {
+  private static String formatColumnTest(ResultReader reader, ExportedKeys.Key key) {
     return "      - name: "
         + formatColumns(reader, key)
         + "\n"
@@ -70,7 +69,7 @@ final class DbtExport {
   }
 
   /** Returns names for dbt to quote, or expressions if it would take a path for one identifier. */
-  private static String formatColumns(ResultReader reader, Summary.Key key) {
+  private static String formatColumns(ResultReader reader, ExportedKeys.Key key) {
     boolean hasStructField = ExportedKeys.hasStructField(reader, key.columns());
     return key.columns().stream()
         .map(name -> Names.quote(hasStructField ? formatExpression(reader, name) : name))
@@ -81,7 +80,7 @@ final class DbtExport {
     return DbtNames.formatPath(ExportedKeys.findColumn(reader, name).getPath());
   }
 
-  private static String formatModelTest(ResultReader reader, Summary.Key key) {
+  private static String formatModelTest(ResultReader reader, ExportedKeys.Key key) {
     String test =
         "      - dbt_utils.unique_combination_of_columns:\n"
             + "          arguments:\n"
@@ -91,7 +90,7 @@ final class DbtExport {
             + "            quote_columns: "
             + !ExportedKeys.hasStructField(reader, key.columns())
             + "\n";
-    if (!reader.getHeader().nullsDistinct() || key.nullableColumns().isEmpty()) {
+    if (!key.skipsNulls() || key.nullableColumns().isEmpty()) {
       return test;
     }
     // The test groups rows, which makes NULLs equal.

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A {@link Decomposition} as PostgreSQL statements that leave the source table unchanged. */
 final class DecompositionExport {
@@ -24,6 +25,7 @@ final class DecompositionExport {
   private final Decomposition decomposition;
   private final SqlIdentifiers identifiers;
   private final IndexLimits limits;
+  private final BitSet allColumns = new BitSet();
   private final StringBuilder sql = new StringBuilder();
   private final Set<String> usedNames = new HashSet<>();
 
@@ -33,12 +35,8 @@ final class DecompositionExport {
     maxTableCount = options.top() == 0 ? Summary.DEFAULT_GROUP_COUNT : options.top();
     // Asking for fewer tables must not omit constraints.
     keys = ExportedKeys.select(reader, Math.max(options.top(), FormatOptions.DEFAULT_EXPORT_COUNT));
-    decomposition =
-        Decomposition.create(
-            reader,
-            maxTableCount,
-            options.choices(),
-            keys.realKeys().stream().map(Summary.Key::columns).toList());
+    decomposition = Decomposition.create(reader, keys.rules(), maxTableCount, options.choices());
+    allColumns.set(0, reader.getColumnNames().size());
     identifiers = new SqlIdentifiers(reader);
     limits = new IndexLimits(reader.getHeader().columns());
     usedNames.add(SqlIdentifiers.truncate(sourceName.getSimpleName(), ""));
@@ -50,102 +48,199 @@ final class DecompositionExport {
       String reason =
           reader.getHeader().keysOnly()
               ? "dependencies were not searched."
-              : "no real dependency has an identifier without NULLs as its LHS that repeats enough to save space outside the keys.";
-      return Phrases.formatExportHeader(reader, "--", List.of("No decomposition: " + reason))
-          + export.formatAccidentalKeys();
+              : "no real dependency has an identifier with few NULLs as its LHS that repeats enough to save space outside the keys.";
+      List<String> notes = ExportedKeys.createNotes(export.keys.rules());
+      notes.add("No decomposition: " + reason);
+      return Phrases.formatExportHeader(reader, "--", notes);
     }
     export.appendStatements();
     List<String> notes = new ArrayList<>();
     notes.add("A lossless decomposition. Steer it with --extract A,B, --keep A,B and --top N.");
     if (options.choices().extractedKeys().isEmpty()
-        && export.decomposition.tables().size() + export.decomposition.accidentalKeys().size()
-            >= export.maxTableCount) {
+        && export.decomposition.tables().size() >= export.maxTableCount) {
       notes.add("Limited to the top " + export.maxTableCount + " left-hand sides; more may exist.");
     }
     notes.addAll(export.keys.notes());
-    return Phrases.formatExportHeader(reader, "--", notes)
-        + export.formatAccidentalKeys()
-        + export.sql;
-  }
-
-  private String formatAccidentalKeys() {
-    return decomposition.accidentalKeys().stream()
-        .map(key ->
-            "-- Not extracted, because chance explains what it determines: "
-                + Names.formatNames(listNames(key))
-                + "\n")
-        .collect(Collectors.joining());
+    return Phrases.formatExportHeader(reader, "--", notes) + export.sql;
   }
 
   private void appendStatements() {
     List<Decomposition.Table> tables = decomposition.tables();
     List<TableName> names = new ArrayList<>();
     for (Decomposition.Table table : tables) {
-      List<String> key = listNames(table.keyColumns());
       names.add(
           reserveName(
-              key.stream()
+              listNames(table.keyColumns()).stream()
                   .map(name -> KEY_SUFFIX.matcher(name).replaceFirst(""))
                   .collect(Collectors.joining("_"))));
-      appendTable(
-          names.getLast(),
-          table.rowCount() < 0
-              ? "One row for each value of its key"
-              : Phrases.formatCount(table.rowCount(), "row", "rows"),
-          "DISTINCT ",
-          table.columns(),
-          Optional.of(key));
-      for (String column : listNames(table.uniqueColumns())) {
-        appendUnique(names.getLast(), List.of(column));
-      }
+      appendDimension(names.getLast(), table);
     }
-    BitSet mainColumns = decomposition.mainColumns();
     names.add(reserveName("main"));
+    boolean hasExceptions = tables.stream().anyMatch(Decomposition.Table::hasExceptions);
+    BitSet mainColumns = decomposition.mainColumns();
     appendTable(
         names.getLast(),
-        "One row for each source row",
-        "",
+        "One row for each source row" + (hasExceptions ? " that is no exception" : ""),
+        hasExceptions ? formatMatches(names, mainColumns, "JOIN") : formatSelect("", mainColumns),
         mainColumns,
         decomposition.primaryKey());
-    decomposition.uniqueKeys().forEach(key -> appendUnique(names.getLast(), listNames(key)));
+    for (ExportedKeys.Key key : keys.realKeys()) {
+      // The other tables enforce that a key with an alternate identifier follows from these.
+      if (!key.columns().equals(decomposition.primaryKey().orElse(null))
+          && listNames(mainColumns).containsAll(key.columns())) {
+        appendUnique(names.getLast(), key.columns(), SqlExport.formatNullsClause(key));
+      }
+    }
+    Optional<TableName> exceptionsName =
+        hasExceptions ? Optional.of(appendExceptions(names)) : Optional.empty();
     sql.append('\n');
     for (int i = 0; i < tables.size(); i++) {
       appendForeignKey(names, i);
     }
-    sql.append("\n-- Equal to the source table.\nCREATE VIEW ")
-        .append(SqlIdentifiers.quote(reserveName("joined")))
-        .append(" AS\n  SELECT ")
-        .append(identifiers.quoteColumns(reader.getColumnNames()))
-        .append("\n  FROM ")
-        .append(SqlIdentifiers.quote(names.getLast()));
-    for (int i = tables.size() - 1; i >= 0; i--) {
-      sql.append(
-          "\n  JOIN "
-              + SqlIdentifiers.quote(names.get(i))
-              + " USING ("
-              + quoteColumns(tables.get(i).keyColumns())
-              + ")");
+    appendView(names, exceptionsName);
+  }
+
+  private void appendDimension(TableName name, Decomposition.Table table) {
+    List<String> key = listNames(table.keyColumns());
+    String comment =
+        table.rowCount() < 0
+            ? "One row for each value of its key"
+            : Phrases.formatCount(table.rowCount(), "row", "rows");
+    appendTable(
+        name,
+        comment + (table.hasExceptions() ? ", with the values that most source rows have" : ""),
+        table.hasExceptions() ? formatMajority(table) : formatSelect("DISTINCT ", table.columns()),
+        table.columns(),
+        Optional.of(key));
+    listNames(table.uniqueColumns()).forEach(column -> appendUnique(name, List.of(column), ""));
+  }
+
+  /** Of equally frequent values, it takes the lowest, and any value before NULL. */
+  private String formatMajority(Decomposition.Table table) {
+    String key = quoteColumns(table.keyColumns());
+    String columns = quoteColumns(table.columns());
+    String condition =
+        listNames(table.keyColumns()).stream()
+            .map(name -> SqlIdentifiers.quote(name) + " IS NOT NULL")
+            .collect(Collectors.joining(" AND "));
+    return "SELECT DISTINCT ON (%s) %s\n  FROM %s\n  WHERE %s\n  GROUP BY %s\n  ORDER BY %s, count(*) DESC, %s"
+        .formatted(
+            key,
+            columns,
+            formatSource(table.columns()),
+            condition,
+            columns,
+            key,
+            qualifyColumns(table.columns()));
+  }
+
+  private TableName appendExceptions(List<TableName> names) {
+    TableName name = reserveName("exceptions");
+    List<Decomposition.Table> tables = decomposition.tables();
+    String condition =
+        IntStream.range(0, tables.size())
+            .filter(i -> tables.get(i).hasExceptions())
+            .mapToObj(i ->
+                "t%d.%s IS NULL"
+                    .formatted(
+                        i + 1,
+                        SqlIdentifiers.quote(listNames(tables.get(i).keyColumns()).getFirst())))
+            .collect(Collectors.joining(" OR "));
+    appendTable(
+        name,
+        "The source rows that differ from their row of one of these tables, or have none",
+        formatMatches(names, allColumns, "LEFT JOIN") + "\n  WHERE " + condition,
+        allColumns,
+        Optional.empty());
+    return name;
+  }
+
+  /**
+   * Returns a query that joins each source row with the equal row of each table with exceptions.
+   */
+  private String formatMatches(List<TableName> names, BitSet columns, String joinKind) {
+    StringBuilder query =
+        new StringBuilder(
+            "SELECT " + qualifyColumns(columns) + "\n  FROM " + formatSource(allColumns));
+    for (int i = 0; i < decomposition.tables().size(); i++) {
+      Decomposition.Table table = decomposition.tables().get(i);
+      if (table.hasExceptions()) {
+        String alias = "t" + (i + 1);
+        String condition =
+            table.columns().stream()
+                .mapToObj(column ->
+                    "%1$s.%2$s %3$s source.%2$s"
+                        .formatted(
+                            alias,
+                            SqlIdentifiers.quote(reader.getColumnNames().get(column)),
+                            table.keyColumns().get(column) ? "=" : "IS NOT DISTINCT FROM"))
+                .collect(Collectors.joining("\n    AND "));
+        query.append(
+            "\n  %s %s %s\n    ON %s"
+                .formatted(joinKind, SqlIdentifiers.quote(names.get(i)), alias, condition));
+      }
     }
+    return query.toString();
+  }
+
+  /** Returns the relation {@code source}, in which each of {@code columns} has its own name. */
+  private String formatSource(BitSet columns) {
+    String table = SqlIdentifiers.quote(sourceName);
+    return ExportedKeys.hasStructField(reader, listNames(columns))
+        ? "(SELECT " + formatSelectList(columns) + " FROM " + table + ") source"
+        : table + " source";
+  }
+
+  private String formatSelect(String quantifier, BitSet columns) {
+    return "SELECT "
+        + quantifier
+        + formatSelectList(columns)
+        + "\n  FROM "
+        + SqlIdentifiers.quote(sourceName);
+  }
+
+  private void appendView(List<TableName> names, Optional<TableName> exceptionsName) {
+    String select = "\n  SELECT " + quoteColumns(allColumns) + "\n  FROM ";
+    sql.append("\n-- Equal to the source table.\nCREATE VIEW ")
+        .append(SqlIdentifiers.quote(reserveName("joined")) + " AS")
+        .append(select + SqlIdentifiers.quote(names.getLast()));
+    for (int i = decomposition.tables().size() - 1; i >= 0; i--) {
+      sql.append("\n  JOIN " + SqlIdentifiers.quote(names.get(i)))
+          .append(" USING (" + quoteColumns(decomposition.tables().get(i).keyColumns()) + ")");
+    }
+    exceptionsName.ifPresent(
+        name -> sql.append("\n  UNION ALL" + select + SqlIdentifiers.quote(name)));
     sql.append(";\n");
   }
 
   private void appendTable(
       TableName name,
       String comment,
-      String quantifier,
+      String query,
       BitSet columns,
       Optional<List<String>> primaryKey) {
-    sql.append("\n-- " + comment + ".\nCREATE TABLE " + SqlIdentifiers.quote(name) + " AS\n")
-        .append("  SELECT " + quantifier + formatSelectList(columns) + "\n")
-        .append("  FROM " + SqlIdentifiers.quote(sourceName) + ";\n");
+    sql.append(
+        "\n-- "
+            + comment
+            + ".\nCREATE TABLE "
+            + SqlIdentifiers.quote(name)
+            + " AS\n  "
+            + query
+            + ";\n");
     appendNotNull(name, columns);
     primaryKey.ifPresent(key ->
         sql.append(SqlExport.formatKeyConstraint(identifiers, limits, name, "PRIMARY KEY", key)));
   }
 
-  private void appendUnique(TableName name, List<String> key) {
-    String constraint = "UNIQUE" + SqlExport.formatNullsClause(reader, key);
-    sql.append(SqlExport.formatKeyConstraint(identifiers, limits, name, constraint, key));
+  private void appendUnique(TableName name, List<String> key, String nullsClause) {
+    sql.append(
+        SqlExport.formatKeyConstraint(identifiers, limits, name, "UNIQUE" + nullsClause, key));
+  }
+
+  private String qualifyColumns(BitSet columns) {
+    return listNames(columns).stream()
+        .map(name -> "source." + SqlIdentifiers.quote(name))
+        .collect(Collectors.joining(", "));
   }
 
   /** A struct field becomes a column of its own. */

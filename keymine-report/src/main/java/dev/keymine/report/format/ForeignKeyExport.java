@@ -182,11 +182,11 @@ public record ForeignKeyExport(
             "%s  - {columns: %s, references: {%scolumns: %s}, max_violations: %d}\n"
                 .formatted(
                     prefix,
-                    ContractLines.formatList(reference.columns),
+                    ContractExport.formatList(reference.columns),
                     reference.referencedTable.equals(table)
                         ? ""
                         : "table: " + Names.quote(reference.referencedTable) + ", ",
-                    ContractLines.formatList(reference.referencedColumns),
+                    ContractExport.formatList(reference.referencedColumns),
                     reference.orphanCount));
       }
     }

@@ -1,7 +1,6 @@
 package dev.keymine.report.format;
 
 import dev.keymine.report.model.ResultReader;
-import dev.keymine.report.rank.Summary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -49,30 +48,9 @@ public final class Phrases {
     if (!reader.isComplete()) {
       allLines.add("PARTIAL RESULT: " + describePartialResult(reader.getCheckedLevel()));
     }
-    if (reader.getHeader().classStatistics().isEmpty() && reader.getHeader().rowCount() > 1) {
-      allLines.add(
-          "This result has no statistics, so accidental items are not told from real ones.");
-    }
     allLines.addAll(lines);
     return allLines.stream()
         .map(line -> commentMarker + " " + line + "\n")
         .collect(Collectors.joining());
-  }
-
-  /** Says which keys an export holds. */
-  static String describeExportedKeys(ResultReader reader, List<Summary.Key> keys) {
-    long keyCount = reader.getCounts().keyCount();
-    if (keys.isEmpty()) {
-      return describeMissingKey(reader.isComplete());
-    } else if (keys.getFirst().columns().isEmpty()) {
-      return "The table has fewer than two rows, so there is no constraint to export.";
-    }
-    return keys.size() == keyCount
-        ? "Every minimal key found (" + keyCount + ")."
-        : "The top "
-            + keys.size()
-            + " of "
-            + formatCount(keyCount)
-            + " minimal keys, ranked by evidence, size and NULLs; --top N changes the number.";
   }
 }

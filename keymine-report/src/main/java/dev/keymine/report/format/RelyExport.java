@@ -2,8 +2,6 @@ package dev.keymine.report.format;
 
 import dev.keymine.report.model.Names;
 import dev.keymine.report.model.ResultReader;
-import dev.keymine.report.rank.KeyRanker;
-import dev.keymine.report.rank.Summary;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -12,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The real keys as RELY constraints. A warehouse does not enforce them, and yet drops joins and
- * aggregations on their word, so keys with NULLs and unjudged results are left out.
+ * aggregations on their word, so keys with NULLs are left out.
  */
 enum RelyExport {
   SNOWFLAKE {
@@ -38,14 +36,14 @@ enum RelyExport {
     String alterTable = "ALTER TABLE " + options.getTable().quoteParts(this::quoteName);
     StringBuilder sql = new StringBuilder();
     Optional<List<String>> primaryKey =
-        KeyRanker.findPrimaryKey(
-            reader, column -> findOmission(reader, List.of(column.name()), true) == null);
+        keys.rules()
+            .findPrimaryKey(column -> findOmission(reader, List.of(column.name()), true) == null);
     primaryKey.ifPresent(key -> {
       key.forEach(
           name -> sql.append(alterTable + " ALTER COLUMN " + quoteName(name) + " SET NOT NULL;\n"));
       sql.append(alterTable + " ADD PRIMARY KEY " + quoteColumns(key) + " RELY;\n");
     });
-    for (Summary.Key key : keys.realKeys()) {
+    for (ExportedKeys.Key key : keys.realKeys()) {
       boolean primary = key.columns().equals(primaryKey.orElse(null));
       String omission = findOmission(reader, key.columns(), primary);
       if (omission != null) {
@@ -62,10 +60,7 @@ enum RelyExport {
   }
 
   private @Nullable String findOmission(ResultReader reader, List<String> key, boolean primary) {
-    if (reader.getHeader().classStatistics().isEmpty()) {
-      return "it may be accidental";
-    } else if (key.stream()
-        .anyMatch(name -> ExportedKeys.findColumn(reader, name).nullCount() > 0)) {
+    if (key.stream().anyMatch(name -> ExportedKeys.findColumn(reader, name).nullCount() > 0)) {
       return "it has NULLs";
     } else if (ExportedKeys.hasStructField(reader, key)) {
       return "a constraint cannot name a struct field";

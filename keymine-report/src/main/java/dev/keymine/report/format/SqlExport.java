@@ -2,21 +2,19 @@ package dev.keymine.report.format;
 
 import dev.keymine.report.model.Names;
 import dev.keymine.report.model.ResultReader;
-import dev.keymine.report.rank.KeyRanker;
-import dev.keymine.report.rank.Summary;
 import java.util.List;
 import java.util.Optional;
 
-/** The top-ranked keys as PostgreSQL constraints. */
+/** The real keys that hold, as PostgreSQL constraints. */
 final class SqlExport {
   private SqlExport() {}
 
   static String format(ResultReader reader, FormatOptions options) {
     ExportedKeys exported = ExportedKeys.select(reader, options.getExportCount());
-    List<Summary.Key> keys = exported.realKeys();
+    List<ExportedKeys.Key> keys = exported.realKeys();
     SqlIdentifiers identifiers = new SqlIdentifiers(reader);
     Optional<List<String>> primaryKey =
-        KeyRanker.findPrimaryKey(reader, column -> !column.isStructField());
+        exported.rules().findPrimaryKey(column -> !column.isStructField());
     IndexLimits limits = new IndexLimits(reader.getHeader().columns());
     List<String> notes = exported.notes();
     if (primaryKey.isEmpty() && !keys.isEmpty()) {
@@ -26,9 +24,9 @@ final class SqlExport {
     primaryKey.ifPresent(key ->
         sql.append(
             formatKeyConstraint(identifiers, limits, options.getTable(), "PRIMARY KEY", key)));
-    for (Summary.Key key : keys) {
+    for (ExportedKeys.Key key : keys) {
       if (!key.columns().equals(primaryKey.orElse(null))) {
-        String nullsClause = formatNullsClause(reader, key.columns());
+        String nullsClause = formatNullsClause(key);
         // A constraint cannot name the field of a composite column, but an index can.
         sql.append(
             ExportedKeys.hasStructField(reader, key.columns())
@@ -50,11 +48,8 @@ final class SqlExport {
   }
 
   /** Plain UNIQUE treats NULLs as distinct, and would enforce less than was verified. */
-  static String formatNullsClause(ResultReader reader, List<String> key) {
-    return !reader.getHeader().nullsDistinct()
-            && key.stream().anyMatch(name -> ExportedKeys.findColumn(reader, name).nullCount() > 0)
-        ? " NULLS NOT DISTINCT"
-        : "";
+  static String formatNullsClause(ExportedKeys.Key key) {
+    return key.skipsNulls() || key.nullableColumns().isEmpty() ? "" : " NULLS NOT DISTINCT";
   }
 
   /**

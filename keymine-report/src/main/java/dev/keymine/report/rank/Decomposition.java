@@ -6,6 +6,7 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
+import dev.keymine.lattice.RealRule;
 import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ItemSet;
 import dev.keymine.report.model.Names;
@@ -19,28 +20,29 @@ import java.util.stream.IntStream;
 
 /**
  * A lossless split of a table. Each step moves columns that an LHS determines from the main table
- * to a new one with that LHS as its key (Heath's theorem).
+ * to a new one with that LHS as its key (Heath's theorem). The rows that break a step are
+ * <em>exceptions</em>, which stay whole.
  *
  * @param tables in the order of extraction; joining them in reverse order restores the table
  * @param primaryKey the source's, whose columns stay in the main table
- * @param uniqueKeys the further keys of the main table
- * @param accidentalKeys the left-hand sides that would have been extracted if they were real
  */
 public record Decomposition(
-    List<Table> tables,
-    BitSet mainColumns,
-    Optional<List<String>> primaryKey,
-    List<BitSet> uniqueKeys,
-    List<BitSet> accidentalKeys) {
+    List<Table> tables, BitSet mainColumns, Optional<List<String>> primaryKey) {
 
   /**
    * An extracted table. {@code columns} includes {@code keyColumns}.
    *
-   * @param uniqueColumns those of a source key, for which the main table has the equivalent key
-   *     column
+   * @param uniqueColumns further columns that identify its rows
    * @param rowCount -1 if it was not counted
+   * @param hasExceptions whether some source rows may differ from their row of this table, or have
+   *     a NULL in its key
    */
-  public record Table(BitSet keyColumns, BitSet columns, BitSet uniqueColumns, long rowCount) {}
+  public record Table(
+      BitSet keyColumns,
+      BitSet columns,
+      BitSet uniqueColumns,
+      long rowCount,
+      boolean hasExceptions) {}
 
   /**
    * The user's choices, by column name.
@@ -58,138 +60,94 @@ public record Decomposition(
   }
 
   /**
-   * Extracts up to {@code maxTableCount} tables. The most redundant LHS of a level goes first, so a
-   * nation is extracted before the customer that refers to it.
-   *
-   * @param keys of the source, which the constraints of the tables must imply
+   * Extracts up to {@code maxTableCount} tables, so that a nation precedes the customer that refers
+   * to it. The columns of the real keys stay in the main table, since no constraint spans two.
    */
   public static Decomposition create(
-      ResultReader reader, int maxTableCount, Choices choices, List<List<String>> keys) {
-    Optional<List<String>> primaryKey = KeyRanker.findPrimaryKey(reader, _ -> true);
+      ResultReader reader, TableRules rules, int maxTableCount, Choices choices) {
     BitSet keptColumns = findColumns(reader, choices.keptColumns);
-    primaryKey.ifPresent(key -> keptColumns.or(findColumns(reader, key)));
-    while (true) {
-      Decomposition result = extractTables(reader, maxTableCount, choices, primaryKey, keptColumns);
-      BitSet requiredColumns = new BitSet();
-      for (List<String> key : keys) {
-        requiredColumns.or(result.addKey(reader, findColumns(reader, key)));
-      }
-      if (requiredColumns.isEmpty()) {
-        primaryKey.ifPresent(key -> result.uniqueKeys.remove(findColumns(reader, key)));
-        return result;
-      }
-      keptColumns.or(requiredColumns);
-    }
-  }
-
-  /**
-   * Adds the constraints that imply {@code key}. Returns its columns that must stay in the main
-   * table instead, since no constraint spans two tables.
-   */
-  private BitSet addKey(ResultReader reader, BitSet key) {
-    BitSet mainKey = (BitSet) key.clone();
-    BitSet requiredColumns = new BitSet();
-    for (int column : key.stream().filter(each -> !mainColumns.get(each)).toArray()) {
-      Optional<Table> table =
-          tables.stream()
-              .filter(each ->
-                  each.columns.get(column)
-                      && each.keyColumns.cardinality() == 1
-                      && each.keyColumns.intersects(mainColumns)
-                      && areEquivalent(reader, column, each.keyColumns.nextSetBit(0)))
-              .findFirst();
-      if (table.isPresent()) {
-        table.get().uniqueColumns.set(column);
-        mainKey.clear(column);
-        mainKey.or(table.get().keyColumns);
-      } else {
-        requiredColumns.set(column);
-      }
-    }
-    if (!uniqueKeys.contains(mainKey)) {
-      uniqueKeys.add(mainKey);
-    }
-    return requiredColumns;
-  }
-
-  private static boolean areEquivalent(ResultReader reader, int first, int second) {
-    return reader.getHeader().columnClasses().stream()
-        .anyMatch(members ->
-            Arrays.stream(members).filter(each -> each == first || each == second).count() == 2);
-  }
-
-  private static Decomposition extractTables(
-      ResultReader reader,
-      int maxTableCount,
-      Choices choices,
-      Optional<List<String>> primaryKey,
-      BitSet keptColumns) {
+    rules.listKeys().forEach(key -> keptColumns.or(findColumns(reader, key.lhs())));
     Decomposition result =
-        new Decomposition(
-            new ArrayList<>(), new BitSet(), primaryKey, new ArrayList<>(), new ArrayList<>());
+        new Decomposition(new ArrayList<>(), new BitSet(), rules.findPrimaryKey(_ -> true));
     result.mainColumns.set(0, reader.getHeader().columns().size());
     if (choices.extractedKeys.isEmpty()) {
-      result.extractTopRanked(reader, maxTableCount, keptColumns);
+      for (EntitySelector.Entity entity :
+          EntitySelector.selectEntities(reader.getHeader(), rules, maxTableCount, keptColumns)) {
+        result.addTable(reader, rules, entity.keyColumns(), entity.movedColumns());
+      }
     }
     for (List<String> key : choices.extractedKeys) {
       BitSet keyColumns = findColumns(reader, key);
-      Table table =
-          result.planTable(keyColumns, findDetermined(reader, keyColumns), keptColumns, -1);
-      if (!result.isJoinable(reader.getHeader(), keyColumns) || table.columns.equals(keyColumns)) {
+      BitSet movedColumns = findDetermined(reader, rules, keyColumns);
+      movedColumns.or(
+          EntitySelector.findDetermined(reader.getHeader(), rules, keyColumns.stream().toArray()));
+      movedColumns.and(result.mainColumns);
+      movedColumns.andNot(keptColumns);
+      movedColumns.andNot(keyColumns);
+      if (movedColumns.isEmpty() || !result.isJoinable(reader.getHeader(), keyColumns)) {
         throw new KeymineException(
             ErrorCode.INVALID_ARGUMENT,
             "Cannot extract (%s): %s"
                 .formatted(
                     Names.formatNames(key),
-                    table.columns.equals(keyColumns)
+                    movedColumns.isEmpty()
                         ? "it determines no column that can leave the main table"
-                        : "a column of it has NULLs, or an earlier table took it"));
+                        : "a column of it has many NULLs, or an earlier table took it"));
       }
-      result.addTable(table);
+      result.addTable(reader, rules, keyColumns, movedColumns);
     }
     return result;
   }
 
-  private void extractTopRanked(ResultReader reader, int maxTableCount, BitSet keptColumns) {
-    for (EntitySelector.Entity entity :
-        EntitySelector.selectEntities(reader, maxTableCount, keptColumns)) {
-      LhsStatistics statistics = entity.statistics();
-      if (entity.accidental()) {
-        accidentalKeys.add(entity.keyColumns());
-      } else {
-        addTable(
-            planTable(
-                entity.keyColumns(),
-                entity.movedColumns(),
-                keptColumns,
-                statistics.exact() ? statistics.distinctCount() : -1));
+  private void addTable(
+      ResultReader reader, TableRules rules, BitSet keyColumns, BitSet movedColumns) {
+    ProfileResult header = reader.getHeader();
+    BitSet columns = (BitSet) movedColumns.clone();
+    columns.or(keyColumns);
+    BitSet brokenColumns = (BitSet) movedColumns.clone();
+    brokenColumns.andNot(findDetermined(reader, rules, keyColumns));
+    boolean hasNulls = keyColumns.stream().anyMatch(i -> header.columns().get(i).nullCount() > 0);
+    BitSet uniqueColumns = new BitSet();
+    for (RealRule rule : rules.getRules()) {
+      if (rule.lhs().length == 1
+          && !rule.isKey()
+          && !rule.isBroken()
+          && keyColumns.cardinality() == 1
+          && keyColumns.get(rule.rhs())
+          && movedColumns.get(rule.lhs()[0])) {
+        uniqueColumns.set(rule.lhs()[0]);
       }
     }
+    tables.add(
+        new Table(
+            keyColumns,
+            columns,
+            uniqueColumns,
+            hasNulls ? -1 : findDistinctCount(reader, keyColumns),
+            hasNulls || !brokenColumns.isEmpty()));
+    mainColumns.andNot(movedColumns);
   }
 
-  private Table planTable(BitSet keyColumns, BitSet determined, BitSet keptColumns, long rowCount) {
-    BitSet columns = (BitSet) determined.clone();
-    columns.and(mainColumns);
-    columns.andNot(keptColumns);
-    columns.or(keyColumns);
-    return new Table(keyColumns, columns, new BitSet(), rowCount);
-  }
-
-  private void addTable(Table table) {
-    tables.add(table);
-    mainColumns.andNot(table.columns);
-    mainColumns.or(table.keyColumns);
-  }
-
-  /** A join drops the rows whose key is NULL. */
+  /** The rows whose key is NULL become exceptions, so they must be few. */
   private boolean isJoinable(ProfileResult header, BitSet keyColumns) {
     return !keyColumns.isEmpty()
         && keyColumns.stream()
-            .allMatch(i -> mainColumns.get(i) && header.columns().get(i).nullCount() == 0);
+            .allMatch(
+                i -> mainColumns.get(i) && !header.columns().get(i).isOptional(header.rowCount()));
+  }
+
+  private static long findDistinctCount(ResultReader reader, BitSet columns) {
+    int[] classIndexes = reader.selectItems(ItemFilter.ALL).indexClassesByColumn();
+    int[] lhs = columns.stream().map(i -> classIndexes[i]).sorted().toArray();
+    return reader.getHeader().lhsStatistics().stream()
+        .filter(statistics -> statistics.exact() && Arrays.equals(statistics.classIndexes(), lhs))
+        .mapToLong(LhsStatistics::distinctCount)
+        .findFirst()
+        .orElse(-1);
   }
 
   /** Returns the non-constant columns that the result proves {@code keyColumns} to determine. */
-  private static BitSet findDetermined(ResultReader reader, BitSet keyColumns) {
+  private static BitSet findDetermined(ResultReader reader, TableRules rules, BitSet keyColumns) {
     ItemSet items = reader.selectItems(ItemFilter.limitLevel(null, keyColumns.cardinality()));
     int[] classIndexes = items.indexClassesByColumn();
     ColumnSet lhs =
@@ -207,6 +165,14 @@ public record Decomposition(
             .reduce(lhs, ColumnSet::union);
     BitSet columns = new BitSet();
     Arrays.stream(items.listColumns(closure.toArray())).forEach(columns::set);
+    // A partial result may lack the item of a rule that holds.
+    Arrays.stream(
+            rules
+                .computeClosure(
+                    keyColumns.stream().toArray(),
+                    rule -> rule.lhs().length > 0 && !rule.isBroken() && !rule.skipsNulls())
+                .toArray())
+        .forEach(columns::set);
     return columns;
   }
 

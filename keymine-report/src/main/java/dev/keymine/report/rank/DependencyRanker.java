@@ -13,14 +13,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Groups dependencies by LHS, for the left-hand sides that have {@link LhsStatistics}. */
-public final class DependencyRanker {
+final class DependencyRanker {
   /** Larger left-hand sides rank below all others, since most of them are accidental. */
-  public static final int MAX_SMALL_LEVEL = 2;
+  private static final int MAX_SMALL_LEVEL = 2;
 
   private static final Comparator<Group> BY_REDUNDANCY =
       Comparator.comparingLong(group -> group.statistics().distinctCount());
@@ -31,23 +30,11 @@ public final class DependencyRanker {
   /**
    * The minimal dependencies of one LHS that are real, or those that are accidental.
    *
-   * @param rhsClasses empty for a class whose columns determine only each other
    * @param directClasses those of {@code rhsClasses} for which this LHS is the best determinant:
    *     the smallest real one, and among those the most redundant
-   * @param realClasses in a real group, {@code rhsClasses} and a single LHS's own class if the
-   *     dependencies among its columns are real; otherwise empty
-   * @param expectedViolationCount the most violations that chance predicts for any RHS
    */
   record Group(
-      LhsStatistics statistics,
-      int[] rhsClasses,
-      int[] directClasses,
-      int[] realClasses,
-      double expectedViolationCount) {
-    boolean isAccidental() {
-      return realClasses.length == 0;
-    }
-
+      LhsStatistics statistics, int[] rhsClasses, int[] directClasses, boolean isAccidental) {
     int getLevel() {
       return statistics.classIndexes().length;
     }
@@ -57,7 +44,7 @@ public final class DependencyRanker {
    * Returns the groups of non-key left-hand sides: the real ones first, by level and then by
    * descending redundancy.
    */
-  static List<Group> findGroups(ResultReader reader) {
+  static List<Group> findGroups(ResultReader reader, TableRules rules) {
     ProfileResult header = reader.getHeader();
     if (header.keysOnly()) {
       return List.of();
@@ -72,15 +59,15 @@ public final class DependencyRanker {
         exactCounts[lhs.classIndexes()[0]] = lhs.distinctCount();
       }
     }
-    DependencyJudge judge = new DependencyJudge(reader);
+    List<int[]> classes = rules.listClasses();
     List<Group> candidates = new ArrayList<>();
     for (int i = 0; i < statistics.size(); i++) {
       if (!Blocks.isKey(items, i) && statistics.get(i).classIndexes().length > 0) {
         int[] rhsClasses = Blocks.listBits(items.rhs(), i);
         candidates.addAll(
             judgeGroups(
-                header,
-                judge,
+                rules,
+                classes,
                 boundEstimate(statistics.get(i), rhsClasses, exactCounts),
                 rhsClasses));
       }
@@ -98,40 +85,26 @@ public final class DependencyRanker {
       Arrays.stream(direct).forEach(determinedClasses::set);
       groups.add(
           new Group(
-              candidate.statistics(),
-              candidate.rhsClasses(),
-              direct,
-              candidate.realClasses(),
-              candidate.expectedViolationCount()));
+              candidate.statistics(), candidate.rhsClasses(), direct, candidate.isAccidental()));
     }
     return groups;
   }
 
   private static List<Group> judgeGroups(
-      ProfileResult header, DependencyJudge judge, LhsStatistics statistics, int[] rhsClasses) {
-    int[] lhs = statistics.classIndexes();
-    // In a composite LHS, a column's equivalents depend on that column and not on the whole LHS.
-    boolean hasEquivalents = lhs.length == 1 && header.columnClasses().get(lhs[0]).length > 1;
-    Map<Boolean, List<Integer>> classesByJudgment =
-        IntStream.concat(Arrays.stream(rhsClasses), Arrays.stream(lhs).filter(_ -> hasEquivalents))
-            .sorted()
-            .boxed()
-            .collect(Collectors.groupingBy(rhs -> judge.isReal(lhs, rhs)));
-    List<Group> groups = new ArrayList<>();
-    classesByJudgment.forEach((isReal, classes) -> {
-      int[] judged = classes.stream().mapToInt(i -> i).toArray();
-      groups.add(
-          new Group(
-              statistics,
-              Arrays.stream(judged).filter(rhs -> Arrays.binarySearch(lhs, rhs) < 0).toArray(),
-              new int[0],
-              isReal ? judged : new int[0],
-              Arrays.stream(judged)
-                  .mapToDouble(rhs -> judge.estimateViolations(lhs, rhs))
-                  .max()
-                  .orElseThrow()));
-    });
-    return groups;
+      TableRules rules, List<int[]> classes, LhsStatistics statistics, int[] rhsClasses) {
+    int[] lhs = Arrays.stream(statistics.classIndexes()).map(i -> classes.get(i)[0]).toArray();
+    return Arrays.stream(rhsClasses)
+        .boxed()
+        .collect(Collectors.groupingBy(rhs -> !rules.isRealItem(lhs, classes.get(rhs)[0])))
+        .entrySet()
+        .stream()
+        .map(entry ->
+            new Group(
+                statistics,
+                entry.getValue().stream().mapToInt(i -> i).toArray(),
+                new int[0],
+                entry.getKey()))
+        .toList();
   }
 
   /**
@@ -141,7 +114,6 @@ public final class DependencyRanker {
    */
   static List<Group> selectTopGroups(List<Group> groups, int count) {
     return groups.stream()
-        .filter(group -> group.rhsClasses().length > 0)
         .sorted(
             Comparator.comparing((Group group) -> group.directClasses().length == 0)
                 .thenComparing(Group::isAccidental))

@@ -1,19 +1,16 @@
 package dev.keymine.report.rank;
 
+import dev.keymine.lattice.ColumnRole;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.lattice.ColumnStatistics;
-import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
-import dev.keymine.report.model.ResultReader;
-import dev.keymine.report.rank.Identifiers.Role;
+import dev.keymine.lattice.RealRule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Chooses the tables of a default {@link Decomposition}, and the columns that each one receives.
@@ -21,12 +18,10 @@ import java.util.Set;
 final class EntitySelector {
   /** Of two tables that could receive a column, the first in this order does. */
   private static final Comparator<Entity> OWNER_ORDER =
-      Comparator.comparing(Entity::accidental)
-          .thenComparingInt(entity -> entity.keyColumns.cardinality())
+      Comparator.<Entity>comparingInt(entity -> entity.keyColumns.cardinality())
           .thenComparing(Entity::role);
 
   private final ProfileResult header;
-  private final List<int[]> classes;
   private final BitSet keptColumns;
   private final List<Entity> entities = new ArrayList<>();
 
@@ -38,37 +33,62 @@ final class EntitySelector {
    */
   record Entity(
       BitSet keyColumns,
-      Role role,
-      LhsStatistics statistics,
-      boolean accidental,
+      ColumnRole role,
+      long valueCount,
       BitSet determinedColumns,
       BitSet movedColumns) {
+
     boolean determines(Entity other) {
       return !other.keyColumns.equals(keyColumns)
           && other.keyColumns.stream().allMatch(determinedColumns::get);
     }
   }
 
-  private EntitySelector(ResultReader reader, BitSet keptColumns) {
-    header = reader.getHeader();
-    classes = new ClassMembers(header).classes;
+  private EntitySelector(ProfileResult header, TableRules rules, BitSet keptColumns) {
+    this.header = header;
     this.keptColumns = keptColumns;
-    // The real group of an LHS precedes its accidental one.
-    Set<BitSet> seenKeys = new HashSet<>();
-    DependencyRanker.findGroups(reader).stream()
-        .map(this::createEntity)
-        .filter(entity -> seenKeys.add(entity.keyColumns) && hasSuitableKey(entity))
-        .forEach(entities::add);
+    for (RealRule rule : rules.getRules()) {
+      if (!rule.isKey() && rule.lhs().length > 0) {
+        Entity entity = createEntity(rules, rule);
+        // An id is ranked before the code that is equivalent to it.
+        if (hasSuitableKey(entity)
+            && entities.stream()
+                .noneMatch(other -> other.determinedColumns.equals(entity.determinedColumns))) {
+          entities.add(entity);
+        }
+      }
+    }
+    entities.sort(
+        Comparator.<Entity>comparingInt(entity -> entity.keyColumns.cardinality())
+            .thenComparingInt(entity -> entity.determinedColumns.cardinality()));
   }
 
   /** Returns up to {@code maxCount} entities, each before those that refer to it. */
-  static List<Entity> selectEntities(ResultReader reader, int maxCount, BitSet keptColumns) {
-    return new EntitySelector(reader, keptColumns).removeWeakest(maxCount);
+  static List<Entity> selectEntities(
+      ProfileResult header, TableRules rules, int maxCount, BitSet keptColumns) {
+    return new EntitySelector(header, rules, keptColumns).removeWeakest(maxCount);
+  }
+
+  /** Returns {@code keyColumns} and the non-constant columns that they determine in most rows. */
+  static BitSet findDetermined(ProfileResult header, TableRules rules, int[] keyColumns) {
+    return BitSet.valueOf(
+        rules
+            .computeClosure(
+                keyColumns,
+                rule ->
+                    rule.lhs().length > 0
+                        && !(rule.skipsNulls()
+                            && Arrays.stream(rule.lhs())
+                                .anyMatch(
+                                    i -> header.columns().get(i).isOptional(header.rowCount()))))
+            .words());
   }
 
   /** Removes one table at a time, since its columns then make another table worth more. */
   private List<Entity> removeWeakest(int maxCount) {
-    Comparator<Entity> order = OWNER_ORDER.thenComparingLong(entity -> -countSavedValues(entity));
+    Comparator<Entity> order =
+        Comparator.<Entity>comparingInt(entity -> entity.keyColumns.cardinality())
+            .thenComparingLong(entity -> -countSavedValues(entity));
     while (true) {
       assignColumns();
       List<Entity> owners =
@@ -98,10 +118,7 @@ final class EntitySelector {
               .sorted(OWNER_ORDER)
               .toList();
       determinants.stream()
-          .filter(entity ->
-              determinants.stream()
-                  .noneMatch(
-                      other -> other.accidental == entity.accidental && entity.determines(other)))
+          .filter(entity -> determinants.stream().noneMatch(entity::determines))
           .findFirst()
           .ifPresent(owner -> owner.movedColumns.set(column));
     }
@@ -115,50 +132,42 @@ final class EntitySelector {
   private long countSavedValues(Entity entity) {
     int movedCount = entity.movedColumns.cardinality();
     return header.rowCount() * movedCount
-        - entity.statistics.distinctCount() * (movedCount + entity.keyColumns.cardinality());
+        - entity.valueCount * (movedCount + entity.keyColumns.cardinality());
   }
 
-  private Entity createEntity(DependencyRanker.Group group) {
+  private Entity createEntity(TableRules rules, RealRule rule) {
     BitSet keyColumns = new BitSet();
-    Arrays.stream(group.statistics().classIndexes())
-        .forEach(index -> keyColumns.set(classes.get(index)[0]));
-    BitSet determinedColumns = new BitSet();
-    Arrays.stream(group.isAccidental() ? group.rhsClasses() : group.realClasses())
-        .flatMap(index -> Arrays.stream(classes.get(index)))
-        .forEach(determinedColumns::set);
-    Role role =
-        listColumns(keyColumns).stream()
-            .map(Identifiers::classifyColumn)
+    Arrays.stream(rule.lhs()).forEach(keyColumns::set);
+    ColumnRole role =
+        keyColumns.stream()
+            .mapToObj(
+                i -> ColumnRole.classifyColumn(header.columns().get(i), rule.valueCountEstimate()))
             .max(Comparator.naturalOrder())
             .orElseThrow();
     return new Entity(
         keyColumns,
         role,
-        group.statistics(),
-        group.isAccidental(),
-        determinedColumns,
+        rule.valueCountEstimate(),
+        findDetermined(header, rules, rule.lhs()),
         new BitSet());
   }
 
   /**
    * Measures, times and combinations of plain numbers are the inputs of formulas, and name no
-   * entity. A join would drop the rows whose key is NULL.
+   * entity. The rows whose key is NULL become exceptions, so they must be few.
    */
   private boolean hasSuitableKey(Entity entity) {
-    List<ColumnStatistics> columns = listColumns(entity.keyColumns);
+    List<ColumnStatistics> columns =
+        entity.keyColumns.stream().mapToObj(header.columns()::get).toList();
     return columns.stream()
-            .allMatch(column ->
-                column.nullCount() == 0
-                    && !Identifiers.isMeasure(column)
-                    && Identifiers.classifyColumn(column) != Role.TIME)
+            .noneMatch(
+                column -> column.isOptional(header.rowCount()) || column.shape().isQuantity())
         && (columns.size() == 1
             || columns.stream()
-                .anyMatch(column ->
-                    column.shape().kind() != ColumnShape.Kind.INTEGER
-                        || Identifiers.hasIdentifierName(column)));
-  }
-
-  private List<ColumnStatistics> listColumns(BitSet columns) {
-    return columns.stream().mapToObj(header.columns()::get).toList();
+                .anyMatch(column -> column.shape().kind() != ColumnShape.Kind.INTEGER)
+            || entities.stream()
+                .anyMatch(other ->
+                    other.keyColumns.cardinality() == 1
+                        && other.keyColumns.intersects(entity.keyColumns)));
   }
 }

@@ -2,18 +2,15 @@ package dev.keymine.report.rank;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.lattice.ClassStatistics;
-import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
-import dev.keymine.report.model.ItemKind;
 import dev.keymine.report.model.Names;
 import dev.keymine.report.model.ResultItem;
 import dev.keymine.report.model.ResultReader;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +20,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columnCount the number of profiled columns
  * @param checkedLevel the highest fully checked level, or -1 for none
- * @param keys best first
+ * @param rules all real rules, best first
+ * @param missingRulesReason why real rules may be missing, or null
+ * @param keys minimal keys, best first
  * @param equivalentColumns groups of columns that determine each other
  * @param dependencies by descending redundancy, the real ones first, with left-hand sides of over
  *     two columns last
- * @param nearlyUniqueColumns counted columns in which at most 1% of the rows repeat a value
- * @param brokenDependencies the few dependencies that the job has counted, if at most 1% of the
- *     rows break them
+ * @param nearlyUniqueColumns the broken keys of one column among {@code rules}
+ * @param brokenDependencies the broken dependencies among {@code rules}
  */
 public record Summary(
     long rowCount,
@@ -40,17 +38,14 @@ public record Summary(
     boolean nullsDistinct,
     long keyCount,
     long dependencyCount,
+    List<Rule> rules,
+    @Nullable String missingRulesReason,
     List<Key> keys,
     List<String> constantColumns,
     List<List<String>> equivalentColumns,
     List<DependencyGroup> dependencies,
     List<NearlyUniqueColumn> nearlyUniqueColumns,
     List<BrokenDependency> brokenDependencies) {
-
-  /**
-   * Few rows can break a dependency whose LHS seldom repeats, so its redundancy limits them too.
-   */
-  private static final double MAX_BROKEN_SHARE_OF_REDUNDANCY = 0.05;
 
   /** The largest {@code top} of a summary or an export. */
   public static final int MAX_TOP = 1000;
@@ -59,19 +54,36 @@ public record Summary(
   public static final int DEFAULT_GROUP_COUNT = 12;
 
   /**
+   * A key or dependency that chance does not explain. It holds only if no row violates it.
+   *
+   * @param kind {@code key} or {@code fd}
+   * @param rhs null for a key
+   * @param violationCount the fewest rows to remove so that it holds, counted on all rows
+   * @param skipsNulls whether it ignores the rows with a NULL in {@code lhs}
+   */
+  public record Rule(
+      String kind,
+      List<String> lhs,
+      @Nullable String rhs,
+      long violationCount,
+      boolean skipsNulls) {
+    /** Returns one line for people, without the count. */
+    public String formatText() {
+      return new ResultItem(kind, lhs, rhs).formatText();
+    }
+  }
+
+  /**
    * A minimal key.
    *
    * @param nullableColumns those of its columns that contain a NULL
    * @param averageBytes the sum of its columns' mean value lengths
-   * @param expectedViolations the collisions that chance predicts; null for a single column, for an
-   *     accidental key, and in a result without statistics
    * @param accidental whether chance explains that the key holds
    */
   public record Key(
       List<String> columns,
       List<String> nullableColumns,
       double averageBytes,
-      @Nullable Long expectedViolations,
       boolean accidental) {}
 
   /** A column that would be a key without {@code duplicateRowCount} rows, which is exact. */
@@ -89,8 +101,6 @@ public record Summary(
    * @param redundancy the row count minus {@code distinctCount}
    * @param exact false if {@code distinctCount} and {@code redundancy} are rough estimates, which
    *     only rank the group
-   * @param expectedViolations the violations that chance predicts; null in a result without
-   *     statistics
    * @param accidental whether chance explains the dependencies of the group
    */
   public record DependencyGroup(
@@ -100,7 +110,6 @@ public record Summary(
       long distinctCount,
       long redundancy,
       boolean exact,
-      @Nullable Long expectedViolations,
       boolean accidental) {}
 
   /** Ranks a result. {@code top} limits the keys and the groups; 0 selects what fits a screen. */
@@ -108,8 +117,10 @@ public record Summary(
     checkTop(top);
     ProfileResult header = reader.getHeader();
     List<String> names = reader.getColumnNames();
-    List<int[]> classes = new ClassMembers(header).classes;
-    List<DependencyRanker.Group> groups = DependencyRanker.findGroups(reader);
+    TableRules rules = new TableRules(reader);
+    List<int[]> classes = rules.listClasses();
+    List<DependencyRanker.Group> groups = DependencyRanker.findGroups(reader, rules);
+    List<Rule> broken = rules.listRules().stream().filter(rule -> rule.violationCount > 0).toList();
     return new Summary(
         header.rowCount(),
         header.selectedColumns().length,
@@ -119,7 +130,9 @@ public record Summary(
         header.nullsDistinct(),
         reader.getCounts().keyCount(),
         reader.getCounts().dependencyCount(),
-        new KeyRanker(reader).findTopKeys(top == 0 ? DEFAULT_KEY_COUNT : top),
+        rules.listRules(),
+        rules.findOmission(),
+        new KeyRanker(reader, rules).findTopKeys(top == 0 ? DEFAULT_KEY_COUNT : top),
         Names.getNames(names, header.constantColumns()),
         classes.stream()
             .filter(columnClass -> columnClass.length > 1)
@@ -129,65 +142,16 @@ public record Summary(
         DependencyRanker.selectTopGroups(groups, top == 0 ? DEFAULT_GROUP_COUNT : top).stream()
             .map(group -> describeGroup(reader, classes, group))
             .toList(),
-        findNearlyUniqueColumns(reader, classes),
-        findBrokenDependencies(reader, classes));
-  }
-
-  private static List<BrokenDependency> findBrokenDependencies(
-      ResultReader reader, List<int[]> classes) {
-    ProfileResult header = reader.getHeader();
-    List<String> names = reader.getColumnNames();
-    List<BrokenDependency> broken = new ArrayList<>();
-    for (int lhs = 0; lhs < header.classStatistics().size(); lhs++) {
-      ClassStatistics statistics = header.classStatistics().get(lhs);
-      double maxRowCount =
-          Math.min(
-              ClassStatistics.MAX_BROKEN_SHARE * header.rowCount(),
-              MAX_BROKEN_SHARE_OF_REDUNDANCY * (header.rowCount() - statistics.distinctCount()));
-      for (ClassStatistics.RemovalCount count : statistics.removalCounts()) {
-        if (count.rowCount() > 0
-            && count.rowCount() <= maxRowCount
-            && !isCoincidence(
-                header.columns().get(classes.get(lhs)[0]),
-                header.columns().get(classes.get(count.rhs())[0]))) {
-          broken.add(
-              new BrokenDependency(
-                  ItemKind.FD.toString(),
-                  List.of(names.get(classes.get(lhs)[0])),
-                  names.get(classes.get(count.rhs())[0]),
-                  count.rowCount()));
-        }
-      }
-    }
-    return broken.stream()
-        .sorted(Comparator.comparingLong(BrokenDependency::removalRowCount))
-        .toList();
-  }
-
-  /** Two entities may well share a balance or a name, so such rows need no repair. */
-  private static boolean isCoincidence(ColumnStatistics lhs, ColumnStatistics rhs) {
-    return Identifiers.hasIdentifierName(rhs)
-        && Identifiers.classifyColumn(lhs).compareTo(Identifiers.Role.DESCRIPTION) >= 0;
-  }
-
-  private static List<NearlyUniqueColumn> findNearlyUniqueColumns(
-      ResultReader reader, List<int[]> classes) {
-    ProfileResult header = reader.getHeader();
-    List<NearlyUniqueColumn> columns = new ArrayList<>();
-    for (int index = 0; index < header.classStatistics().size(); index++) {
-      ClassStatistics statistics = header.classStatistics().get(index);
-      long duplicateCount = header.rowCount() - statistics.distinctCount();
-      if (statistics.exact()
-          && duplicateCount > 0
-          && duplicateCount <= ClassStatistics.MAX_BROKEN_SHARE * header.rowCount()
-          && !Identifiers.isMeasure(header.columns().get(classes.get(index)[0]))) {
-        columns.add(
-            new NearlyUniqueColumn(
-                reader.getColumnNames().get(classes.get(index)[0]), duplicateCount));
-      }
-    }
-    columns.sort(Comparator.comparingLong(NearlyUniqueColumn::duplicateRowCount));
-    return columns;
+        broken.stream()
+            .filter(rule -> rule.rhs == null && rule.lhs.size() == 1)
+            .map(rule -> new NearlyUniqueColumn(rule.lhs.getFirst(), rule.violationCount))
+            .toList(),
+        broken.stream()
+            .filter(rule -> rule.rhs != null)
+            .map(rule ->
+                new BrokenDependency(
+                    rule.kind, rule.lhs, Objects.requireNonNull(rule.rhs), rule.violationCount))
+            .toList());
   }
 
   private static DependencyGroup describeGroup(
@@ -210,9 +174,6 @@ public record Summary(
         statistics.distinctCount(),
         Math.max(0, reader.getHeader().rowCount() - statistics.distinctCount()),
         statistics.exact(),
-        reader.getHeader().classStatistics().isEmpty()
-            ? null
-            : Long.valueOf(Math.round(group.expectedViolationCount())),
         group.isAccidental());
   }
 

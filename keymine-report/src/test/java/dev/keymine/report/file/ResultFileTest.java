@@ -16,6 +16,8 @@ import dev.keymine.report.format.ResultFormat;
 import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ResultChecksum;
 import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.rank.Summary;
+import dev.keymine.report.rank.TableRules;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URISyntaxException;
@@ -79,6 +81,29 @@ class ResultFileTest {
         assertThat(TestResults.format(format, reader, FormatOptions.DEFAULT))
             .isEqualTo(TestResults.format(format, expected));
       }
+    }
+  }
+
+  /**
+   * Release 0.4.0 wrote the file, for 200 orders of 3 lines, with a total that is unique by chance.
+   */
+  @Test
+  void derivesRulesFromTheItemsOfAVersion2File() throws IOException, URISyntaxException {
+    try (ResultReader reader =
+        ResultFile.open(Path.of(getClass().getResource("/version-2.result").toURI()))) {
+      assertThat(reader.getChecksum()).isEqualTo("0ba7979715d0d5ac176ceed983c35b68");
+      assertThat(new TableRules(reader).listRules())
+          .map(Summary.Rule::formatText)
+          .containsExactlyInAnyOrder(
+              "key (row_id)",
+              "key (order_id, line)",
+              "(order_id) -> total",
+              "(order_id) -> customer_id",
+              "(customer_id) -> city");
+      assertThat(TestResults.format(ResultFormat.CONTRACT, reader, FormatOptions.DEFAULT))
+          .contains("# INCOMPLETE");
+      assertThat(TestResults.format(ResultFormat.COLUMNS, reader, FormatOptions.DEFAULT))
+          .contains("\"row_id\",600,600,0", "\"city\",600,8,0");
     }
   }
 

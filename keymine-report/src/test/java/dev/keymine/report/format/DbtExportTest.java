@@ -49,14 +49,15 @@ class DbtExportTest {
   void omitsNamesThatDbtWouldEvaluate() throws IOException {
     for (String name : List.of("{{ 1 }}", "env_var('HOME')", "a\"b", "a\nb")) {
       TestTable table = TestTable.parse("a", "1", "2").withNames(List.of(name));
-      assertThat(TestResults.format(ResultFormat.DBT, table.computeResult())).contains("# Omitted");
+      assertThat(TestResults.format(ResultFormat.DBT, table.computeJudgedResult()))
+          .contains("# Omitted");
       assertThat(parseModel(table).fieldNames()).toIterable().containsExactly("name");
     }
   }
 
   private static JsonNode parseModel(TestTable table) throws IOException {
     return new YAMLMapper()
-        .readTree(TestResults.format(ResultFormat.DBT, table.computeResult()))
+        .readTree(TestResults.format(ResultFormat.DBT, table.computeJudgedResult()))
         .at("/models/0");
   }
 }

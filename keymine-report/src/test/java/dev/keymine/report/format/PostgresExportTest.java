@@ -6,16 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ProfileResult;
+import dev.keymine.lattice.RealRule;
+import dev.keymine.lattice.RealRules;
 import dev.keymine.report.TestResults;
 import dev.keymine.report.TestTable;
 import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ResultReader;
-import dev.keymine.report.rank.Decomposition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,6 +32,9 @@ class PostgresExportTest {
   private static final String LIST_CONSTRAINTS =
       "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = 'public'::regnamespace AND contype <> 'n' ORDER BY 1;";
 
+  private static final String COMPARE_ROWS =
+      "SELECT viewname AS joined FROM pg_views WHERE schemaname = 'public' \\gset\n"
+          + "SELECT count(*) FROM ((TABLE :\"joined\" EXCEPT ALL TABLE %1$s) UNION ALL (TABLE %1$s EXCEPT ALL TABLE :\"joined\")) AS d;";
   private static PostgresServer server;
 
   @BeforeAll
@@ -59,7 +65,7 @@ class PostgresExportTest {
     TestTable table = TestTable.parse("id body", "1 short", "2 " + longValue, "3 other");
     assertThat(runExport(table, ResultFormat.SQL, "t", LIST_CONSTRAINTS).lines())
         .containsExactly("PRIMARY KEY (id)");
-    assertThat(TestResults.format(ResultFormat.SQL, table.computeResult()))
+    assertThat(TestResults.format(ResultFormat.SQL, table.computeJudgedResult()))
         .contains(
             "-- Omitted, because its values could exceed the 2704 bytes of an index row: body");
 
@@ -97,11 +103,13 @@ class PostgresExportTest {
 
   @Test
   void decomposesIntoEntities() throws IOException {
+    TestTable table = TestTable.createOrderLines();
     String query =
         "SELECT table_name, string_agg(column_name, ' ' ORDER BY ordinal_position) FROM information_schema.columns"
             + " WHERE table_schema = 'public' AND table_name NOT IN ('t', 't_joined') GROUP BY 1 ORDER BY 1;";
     assertThat(
-            runExport(TestTable.createOrderLines(), ResultFormat.DECOMPOSITION, "t", query).lines())
+            runExport(table, judgeOrderLines(table), ResultFormat.DECOMPOSITION, "t", query)
+                .lines())
         .containsExactly(
             "t_customer|customer_name customer nation",
             "t_main|order line note",
@@ -119,17 +127,12 @@ class PostgresExportTest {
       assertThat(
               runExport(table, ResultFormat.SQL, tableName, "SELECT count(*) FROM " + source + ";"))
           .isEqualTo("30\n");
-      if (!Decomposition.create(
-              ResultReader.of(table.computeResult()), 1, Decomposition.Choices.NONE, List.of())
-          .tables()
-          .isEmpty()) {
+      if (TestResults.format(ResultFormat.DECOMPOSITION, table.computeJudgedResult())
+          .contains("CREATE VIEW")) {
         decomposedCount++;
-        String compareRows =
-            "SELECT viewname AS joined FROM pg_views WHERE schemaname = 'public' \\gset\n"
-                + "SELECT count(*) FROM ((TABLE :\"joined\" EXCEPT ALL TABLE %1$s) UNION ALL (TABLE %1$s EXCEPT ALL TABLE :\"joined\")) AS d;";
         assertThat(
                 runExport(
-                    table, ResultFormat.DECOMPOSITION, tableName, compareRows.formatted(source)))
+                    table, ResultFormat.DECOMPOSITION, tableName, COMPARE_ROWS.formatted(source)))
             .as("seed=%d", seed)
             .isEqualTo("0\n");
       }
@@ -146,11 +149,12 @@ class PostgresExportTest {
                         IntStream.range(0, 60)
                             .mapToObj(row -> row / 3 + " " + row / 3 % 4 + " " + row % 3))
                     .toArray(String[]::new))
-            .computeResult();
+            .computeJudgedResult();
     List<ColumnStatistics> columns = new ArrayList<>(flat.columns());
     for (int i = 0; i < 2; i++) {
       List<String> path = List.of("o", columns.get(i).name().substring(2));
-      columns.set(i, columns.get(i).withShape(new ColumnShape(ColumnShape.Kind.INTEGER, 0, path)));
+      columns.set(
+          i, columns.get(i).withShape(new ColumnShape(ColumnShape.Kind.INTEGER, 0, path, 0)));
     }
     ResultReader reader =
         ResultReader.of(
@@ -164,7 +168,8 @@ class PostgresExportTest {
                 flat.columnClasses(),
                 flat.items(),
                 flat.checkedLevel(),
-                flat.lhsStatistics()));
+                flat.lhsStatistics(),
+                flat.rules()));
     StringBuilder script =
         new StringBuilder(
             "CREATE SCHEMA sales; CREATE TYPE sales.o AS (id int, city int); CREATE TABLE sales.t AS"
@@ -182,17 +187,83 @@ class PostgresExportTest {
   }
 
   @Test
+  void movesOnlyTheRowsThatBreakADimensionToTheExceptions() throws IOException {
+    TestTable table =
+        damageOrderLines(Map.of(List.of(4, 2), "typo", List.of(10, 3), "-", List.of(20, 0), "-"));
+    String query =
+        "SELECT note FROM t_exceptions ORDER BY 1; SELECT count(*) FROM t_customer; SELECT count(*) FROM t_nation;";
+    assertThat(
+            runExport(
+                    table,
+                    judgeOrderLines(table),
+                    ResultFormat.DECOMPOSITION,
+                    "t",
+                    query + COMPARE_ROWS.formatted("t"))
+                .lines())
+        .containsExactly("note-10", "note-20", "note-4", "8", "4", "0");
+  }
+
+  @Test
+  void decomposesDamagedTablesWithUnusualNamesLosslessly() throws IOException {
+    for (int seed = 0; seed < 20; seed++) {
+      Random random = new Random(seed);
+      Map<List<Integer>, String> damage = new HashMap<>();
+      for (int i = 0; i < seed + 1; i++) {
+        damage.put(
+            List.of(random.nextInt(384), random.nextInt(6)),
+            i % 8 == 0 ? "-" : "" + random.nextInt(9));
+      }
+      TestTable table = damageOrderLines(damage).withNames(TestTable.UNUSUAL_NAMES);
+      assertThat(
+              runExport(
+                  table,
+                  judgeOrderLines(table),
+                  ResultFormat.DECOMPOSITION,
+                  "source",
+                  COMPARE_ROWS.formatted("source")))
+          .as("seed=%d", seed)
+          .isEqualTo("0\n");
+    }
+  }
+
+  /** Returns 384 order lines. {@code damage} maps a row and a column to a value, or - for NULL. */
+  private static TestTable damageOrderLines(Map<List<Integer>, String> damage) {
+    TestTable clean = TestTable.createOrderLines(384);
+    List<List<String>> rows = clean.rows().stream().<List<String>>map(ArrayList::new).toList();
+    damage.forEach((cell, value) ->
+        rows.get(cell.getFirst()).set(cell.getLast(), value.equals("-") ? null : value));
+    return new TestTable(clean.names(), rows, false);
+  }
+
+  private static ProfileResult judgeOrderLines(TestTable table) {
+    List<RealRule> rules =
+        List.of(
+            table.createRule(List.of(0, 1), RealRule.KEY),
+            table.createRule(List.of(0), 3),
+            table.createRule(List.of(3), 2),
+            table.createRule(List.of(3), 4),
+            table.createRule(List.of(4), 5));
+    return table.computeResult().withRules(new RealRules(rules, RealRules.MAX_LEVEL, false));
+  }
+
+  @Test
   void refusesNamesThatTruncationMakesAmbiguous() {
     TestTable table =
         TestTable.parse("a b", "1 1", "1 2")
             .withNames(List.of("x".repeat(63) + "a", "x".repeat(63) + "b"));
-    assertThatThrownBy(() -> TestResults.format(ResultFormat.SQL, table.computeResult()))
+    assertThatThrownBy(() -> TestResults.format(ResultFormat.SQL, table.computeJudgedResult()))
         .hasMessageContaining("same first 63 bytes");
   }
 
   /** Loads {@code table}, applies its export, and returns the output of {@code query}. */
   private static String runExport(
       TestTable table, ResultFormat format, String tableName, String query) throws IOException {
+    return runExport(table, table.computeJudgedResult(), format, tableName, query);
+  }
+
+  private static String runExport(
+      TestTable table, ProfileResult result, ResultFormat format, String tableName, String query)
+      throws IOException {
     String columns =
         table.names().stream()
             .map(name -> quoteIdentifier(name) + " text")
@@ -208,9 +279,7 @@ class PostgresExportTest {
         "CREATE TABLE %1$s (%2$s); INSERT INTO %1$s VALUES %3$s;\n"
                 .formatted(quoteIdentifier(tableName), columns, rows)
             + TestResults.format(
-                format,
-                ResultReader.of(table.computeResult()),
-                new FormatOptions(tableName, ItemFilter.ALL, 0))
+                format, ResultReader.of(result), new FormatOptions(tableName, ItemFilter.ALL, 0))
             + query);
   }
 

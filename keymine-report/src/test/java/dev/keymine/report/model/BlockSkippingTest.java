@@ -3,12 +3,14 @@ package dev.keymine.report.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.SequentialCompute;
-import dev.keymine.lattice.ClassStatistics;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.ProfileResult;
+import dev.keymine.lattice.RealRules;
 import dev.keymine.report.query.ResultPage;
 import dev.keymine.report.rank.KeyRanker;
+import dev.keymine.report.rank.Summary;
+import dev.keymine.report.rank.TableRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,19 +46,20 @@ class BlockSkippingTest {
   }
 
   @Test
-  void findsARealKeyAfterSkippedAccidentalOnes() {
-    assertThat(KeyRanker.findPrimaryKey(reader, _ -> true)).contains(FLAGS);
-    assertThat(readCount).hasValueLessThan(300);
+  void readsOnlyTheBlockOfTheSmallestKey() {
+    KeyRanker ranker = new KeyRanker(reader, new TableRules(reader));
+    assertThat(ranker.findTopKeys(1))
+        .extracting(Summary.Key::columns)
+        .containsExactly(List.of("c21", "c22", "c23", "c24"));
+    assertThat(readCount).hasValue(1);
   }
 
   private ProfileResult createResult() {
     List<int[]> classes = new ArrayList<>();
-    List<ClassStatistics> statistics = new ArrayList<>();
+
     for (int bit = 0; bit <= COLUMN_COUNT; bit++) {
-      int valueCount = bit <= FLAG_COUNT ? 10 : 1000;
+
       classes.add(bit == ItemBlock.KEY_BIT ? new int[0] : new int[] {bit - 1});
-      statistics.add(
-          new ClassStatistics(valueCount, true, 1f / valueCount, 1000, new float[0], List.of()));
     }
     BlockEncoder encoder = new BlockEncoder(classes, true);
     List<EncodedItems.Entry> entries =
@@ -82,7 +85,7 @@ class BlockSkippingTest {
         new EncodedItems(entries, () -> {}),
         COLUMN_COUNT,
         List.of(),
-        statistics);
+        new RealRules(List.of(), 3, false));
   }
 
   private byte[] readBytes(EncodedBlock block) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
+import dev.keymine.lattice.RealRule;
+import dev.keymine.lattice.RealRules;
 import dev.keymine.report.TestResults;
 import dev.keymine.report.TestTable;
 import dev.keymine.report.format.ResultFormat;
@@ -15,14 +17,30 @@ import org.junit.jupiter.api.Test;
 
 class SummaryTest {
   @Test
-  void showsEntitiesAndKeys() throws IOException {
+  void leadsWithTheRulesAndMarksBrokenOnes() throws IOException {
+    TestTable table = TestTable.createOrderLines();
+    List<RealRule> rules =
+        List.of(
+            table.createRule(List.of(0, 1), RealRule.KEY),
+            new RealRule(new int[] {2}, RealRule.KEY, 3, true, 8),
+            table.createRule(List.of(3), 2),
+            table.createRule(List.of(3), 4),
+            new RealRule(new int[] {3}, 1, 1200, false, 8));
     assertThat(
-            TestResults.format(ResultFormat.SUMMARY, TestTable.createOrderLines().computeResult()))
-        .contains(
+            TestResults.format(
+                ResultFormat.SUMMARY,
+                table.computeResult().withRules(new RealRules(rules, 2, false))))
+        .containsSubsequence(
             "96 rows, 7 columns: 2 minimal keys",
-            "  note  (NULLs in note)\n  order, line\n",
-            "  customer = customer_name\n",
-            "  92  nation -> region\n  88  customer -> nation (+1 more)\n  64  order -> customer (+2 more)\n")
+            "WARNING: 3 rows are duplicates of the key (customer_name).",
+            "Real keys\n  order, line\n  customer_name [unless NULL]  BROKEN by 3 rows\n",
+            "that hold\n  customer -> customer_name, nation\n",
+            "BROKEN (by how many rows)\n  customer -> line (1,200)\n",
+            "may be missing, because only those with up to 2 LHS columns were searched.",
+            "  customer_name = customer\n",
+            "Keys that chance explains",
+            "  note  (NULLs in note)\n",
+            "  92  nation -> region\n")
         .doesNotContain("PARTIAL", "~");
   }
 
@@ -30,7 +48,12 @@ class SummaryTest {
   void ranksKeysBySizeThenNullsThenWidth() {
     TestTable table =
         TestTable.parse("x y nullable wide narrow", "0 0 - aaa 1", "0 1 1 bbb 2", "1 0 2 ccc 3");
-    assertThat(Summary.create(ResultReader.of(table.computeResult()), 0).keys())
+    assertThat(
+            Summary.create(
+                    ResultReader.of(
+                        table.computeResult().withRules(new RealRules(List.of(), 3, false))),
+                    0)
+                .keys())
         .extracting(key -> String.join(",", key.columns()))
         .containsExactly("narrow", "wide", "nullable", "x,y");
   }
@@ -59,7 +82,7 @@ class SummaryTest {
         .isSorted();
     assertThat(TestResults.format(ResultFormat.SUMMARY, result))
         .contains("\nColumns: a, b, c, parity, id, half\n")
-        .containsSubsequence("1  id -> ", "With a larger LHS", "a, b, c -> parity");
+        .containsSubsequence("1  id -> ", "a, b, c -> parity");
   }
 
   @Test

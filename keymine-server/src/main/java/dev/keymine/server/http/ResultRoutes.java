@@ -122,17 +122,7 @@ final class ResultRoutes {
     ResultFormat format =
         ResultFormat.parse(Objects.requireNonNullElse(query.findString("format"), "summary"));
     JobView job = service.getJob(exchange.getCaller(), exchange.pathVariable());
-    FormatOptions options =
-        new FormatOptions(
-            Objects.requireNonNullElse(
-                query.findString("table"), TableName.formatUnqualified(job.snapshot())),
-            parseFilter(query),
-            parseTop(query),
-            new Decomposition.Choices(
-                query.getStrings("keep"),
-                query.getStrings("extract").stream()
-                    .map(key -> ColumnLists.parseLists(List.of(key)))
-                    .toList()));
+    FormatOptions options = parseFormatOptions(query, job);
     long requestedBytes = format.listsItems() ? estimateHeapBytes(reader) : 0;
     try (ResultMemory.Reservation reservation =
         memory.reserveForListing(exchange.getCaller().name(), requestedBytes)) {
@@ -143,6 +133,19 @@ final class ResultRoutes {
       exchange.sendStream(
           format.getMediaType(), output -> format.write(reader, options, budgetBytes, output));
     }
+  }
+
+  static FormatOptions parseFormatOptions(QueryParameters query, JobView job) {
+    return new FormatOptions(
+        Objects.requireNonNullElse(
+            query.findString("table"), TableName.formatUnqualified(job.snapshot())),
+        parseFilter(query),
+        parseTop(query),
+        new Decomposition.Choices(
+            query.getStrings("keep"),
+            query.getStrings("extract").stream()
+                .map(key -> ColumnLists.parseLists(List.of(key)))
+                .toList()));
   }
 
   private void sendFile(Exchange exchange) throws IOException {

@@ -15,7 +15,7 @@ import dev.keymine.client.json.RuleReportJson;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.model.FileContent;
-import dev.keymine.report.rank.Summary;
+import dev.keymine.report.format.FormatOptions;
 import dev.keymine.server.service.ClusterService;
 import java.io.BufferedWriter;
 import java.io.ByteArrayOutputStream;
@@ -55,7 +55,10 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
             "/jobs/{id}/report",
             exchange -> limiter.execute(this::sendReport, exchange),
             "format",
-            "top"),
+            "top",
+            "table",
+            "extract",
+            "keep"),
         Route.create(
             "GET",
             "/jobs/{id}/violations",
@@ -98,7 +101,7 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
         ReportFormat.parse(
             Objects.requireNonNullElse(exchange.query().findString("format"), "json"),
             job.options().getType());
-    int top = (int) exchange.query().getLong("top", 0, Summary.MAX_TOP, 0);
+    FormatOptions options = ResultRoutes.parseFormatOptions(exchange.query(), job);
     FileContent file = service.getResultContent(exchange.getCaller(), job.id());
     // The job is final now, but may not have been when it was first read.
     JobState state = service.getJob(exchange.getCaller(), job.id()).state();
@@ -116,7 +119,7 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
             ErrorCode.LIMIT_EXCEEDED,
             "The report is too large to format here; use format=json or 'keymine job result'");
       }
-      format.writeReport(JsonObject.parse(file.readAllBytes()), top, text);
+      format.writeReport(JsonObject.parse(file.readAllBytes()), options, text);
     }
     exchange.sendStream(format.getMediaType(), text::writeTo);
   }

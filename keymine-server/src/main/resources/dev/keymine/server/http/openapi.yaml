@@ -309,8 +309,11 @@ paths:
       parameters:
         - name: format
           in: query
-          description: junit is only for a check; csv, jsonl and contract are for approximate and foreign_keys; sql, dbt and mermaid are only for foreign_keys
-          schema: {enum: [json, summary, junit, csv, jsonl, contract, sql, dbt, mermaid], default: json}
+          description: junit is only for a check; csv, jsonl, contract, sql and dbt are for approximate and foreign_keys; mermaid is only for foreign_keys, and the later ones only for approximate
+          schema: {enum: [json, summary, junit, csv, jsonl, contract, sql, dbt, mermaid, decomposition, columns, pg-statistics, snowflake, databricks], default: json}
+        - {name: extract, in: query, description: "For a decomposition, the key of each table to extract, as a line of CSV", schema: {$ref: "#/components/schemas/Names"}}
+        - {name: keep, in: query, description: "For a decomposition, columns that stay in the main table", schema: {$ref: "#/components/schemas/Names"}}
+        - {name: table, in: query, description: "The table that exports name; default: the snapshot", schema: {type: string}}
         - {$ref: "#/components/parameters/Top"}
       responses:
         "200":
@@ -1284,6 +1287,16 @@ components:
         column_count: {type: integer, format: int64, description: "The selected columns; larger items may be missing unless checked_level equals it. Absent before release 0.4.0"}
         max_lhs: {type: integer, format: int64}
         checked_level: {type: integer, format: int64, description: Below max_lhs in a partial result}
+        real_rules:
+          type: [object, "null"]
+          description: The real rules within max_violations. Null if the job ended before them, and absent before release 0.5.0
+          properties:
+            rules: {type: array, items: {$ref: "#/components/schemas/RealRule"}}
+            searched_level: {type: integer, format: int64, description: The largest LHS size that was searched}
+            truncated: {type: boolean, description: Whether a limit on the work may have omitted rules}
+            keys_only: {type: boolean}
+            profiled_columns: {$ref: "#/components/schemas/Names"}
+            columns: {type: array, description: The figures of the columns that the exports need, items: {type: object}}
         items:
           type: array
           items:
@@ -1386,7 +1399,7 @@ components:
           description: Null unless a driver is running
           additionalProperties: false
           properties:
-            phase: {type: string, description: "encode, seed, search or rank"}
+            phase: {type: string, description: "encode, seed, rules, search or rank"}
             finished_pivot_count: {type: integer, format: int64}
             pivot_count: {type: integer, format: int64}
             levels_checked: {type: array, items: {type: integer, format: int64}}
@@ -1461,6 +1474,8 @@ components:
         nulls_distinct: {type: boolean}
         key_count: {type: integer, format: int64}
         dependency_count: {type: integer, format: int64}
+        rules: {type: array, description: "All real rules, best first", items: {$ref: "#/components/schemas/RealRule"}}
+        missing_rules_reason: {type: [string, "null"], description: Why real rules may be missing}
         keys: {type: array, items: {$ref: "#/components/schemas/RankedKey"}}
         constant_columns: {$ref: "#/components/schemas/Names"}
         equivalent_columns: {type: array, items: {$ref: "#/components/schemas/Names"}}
@@ -1475,7 +1490,7 @@ components:
               duplicate_row_count: {type: integer, format: int64}
         broken_dependencies:
           type: array
-          description: A selection of up to 12 dependencies that hold after removing at most 1% of the rows; max_error finds all
+          description: The broken dependencies among the rules
           items:
             type: object
             additionalProperties: false
@@ -1484,6 +1499,17 @@ components:
               lhs: {$ref: "#/components/schemas/Names"}
               rhs: {type: string}
               removal_row_count: {type: integer, format: int64, description: Counted on all rows}
+    RealRule:
+      type: object
+      description: A key or dependency that chance does not explain. It holds only if violation_count is 0
+      additionalProperties: false
+      properties:
+        kind: {type: string, enum: [key, fd]}
+        lhs: {$ref: "#/components/schemas/Names"}
+        rhs: {type: [string, "null"]}
+        violation_count: {type: integer, format: int64, description: "The fewest rows to remove, counted on all rows"}
+        skips_nulls: {type: boolean, description: Whether it ignores the rows with a NULL in lhs}
+        value_count_estimate: {type: integer, format: int64, description: "Of lhs, only in the report of an approximate search"}
     RankedKey:
       type: object
       additionalProperties: false
@@ -1491,7 +1517,6 @@ components:
         columns: {$ref: "#/components/schemas/Names"}
         nullable_columns: {$ref: "#/components/schemas/Names"}
         average_bytes: {type: number}
-        expected_violations: {type: [integer, "null"], format: int64, description: The collisions that chance predicts for a real composite key}
         accidental: {type: boolean}
     DependencyGroup:
       type: object
@@ -1504,7 +1529,6 @@ components:
         distinct_count: {type: integer, format: int64}
         redundancy: {type: integer, format: int64}
         exact: {type: boolean}
-        expected_violations: {type: [integer, "null"], format: int64, description: The violations that chance predicts}
         accidental: {type: boolean}
     Change:
       type: object

@@ -284,18 +284,21 @@ class WebRulesTest extends WebTestBase {
   }
 
   @Test
-  void listsRowsInTheNullModeOfTheSummary() throws IOException {
+  void listsTheRowsOfABrokenRuleInItsNullMode() throws IOException {
     uploadFile(
         "null-lhs.csv",
         IntStream.range(0, 400)
-            .mapToObj(row -> "%d,%s\n".formatted(row, row < 2 ? "" : "v" + row))
+            .mapToObj(row -> "%d,%s\n".formatted(row, row < 3 ? "" : "v" + Math.max(4, row)))
             .collect(Collectors.joining("", "id,vat\n", "")));
     browser.clickLabel("Profile");
     browser.clickLabel("Submit");
+    assertThat(browser.waitForText("Duplicate rows: 1"))
+        .contains("Unless its LHS is NULL", "Broken");
+    browser.saveScreenshot("real-rules");
     browser.clickLabel("List rows");
     assertThat(browser.waitForText("List again"))
-        .contains("Removing 1 row would make it hold", "only because NULL equals NULL");
-    browser.saveScreenshot("violations-equal-nulls");
+        .contains("Removing 1 row would make it hold")
+        .doesNotContain("only because NULL equals NULL");
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.keymine.engine.driver.JobStatisticsCollector;
 import dev.keymine.engine.rule.protocol.Candidate;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemCounts;
+import dev.keymine.lattice.ProfileResult;
 import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,6 +54,7 @@ final class ApproximateSearch {
   private int[] bitsByColumn = {};
   private Map<ColumnSet, Outcome> lastLevel = Map.of();
   private int checkedLevel = -1;
+  private @Nullable ProfileResult realRules;
 
   /**
    * What is known of one LHS.
@@ -74,6 +76,9 @@ final class ApproximateSearch {
 
   /** Searches the remaining levels, and returns false if one does not fit the driver's memory. */
   boolean searchLevels() {
+    if (realRules == null) {
+      realRules = RuleDiscovery.findRulesWithin(session, selectedColumns, limit, memoryBytes);
+    }
     RuleCounter rules =
         session.rowCount <= 1 ? null : new RuleCounter(session, selectedColumns, memoryBytes);
     SampledColumns columns =
@@ -115,7 +120,8 @@ final class ApproximateSearch {
         maxLhs,
         checkedLevel,
         // A lack of heap can stop a level while its items are added.
-        items.stream().filter(item -> item.lhs().size() <= checkedLevel).toList());
+        items.stream().filter(item -> item.lhs().size() <= checkedLevel).toList(),
+        realRules);
   }
 
   private void orderColumns(@Nullable SampledColumns columns) {

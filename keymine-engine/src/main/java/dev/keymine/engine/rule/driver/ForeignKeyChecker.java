@@ -93,6 +93,7 @@ record ForeignKeyChecker(ClusterSession session, TableJoiner joiner) {
   }
 
   static CountViolations.Tally createTally(long orphanCount) {
-    return new CountViolations.Tally(Math.min(1, orphanCount), orphanCount, orphanCount, List.of());
+    return new CountViolations.Tally(
+        Math.min(1, orphanCount), orphanCount, orphanCount, 0, List.of());
   }
 }

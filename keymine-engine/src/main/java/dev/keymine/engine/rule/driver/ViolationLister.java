@@ -236,6 +236,7 @@ final class ViolationLister {
           tally.violatingGroupCount(),
           listing.keepBy() == null ? tally.removalRowCount() : removalCount,
           tally.violatingRowCount(),
+          0,
           List.of());
     }
   }

@@ -2,6 +2,7 @@ package dev.keymine.engine.rule.protocol;
 
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
+import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.rpc.Request;
 import java.util.Collection;
 import java.util.List;
@@ -23,20 +24,41 @@ public record CountViolations(
     int groupLimit)
     implements Request<List<CountViolations.Tally>> {
 
+  /** Returns whether one of {@code codes} is that of NULL. */
+  public static boolean hasNull(long[] codes) {
+    for (long code : codes) {
+      if (code == CodeSource.NULL_CODE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * The counts of one RHS over whole groups.
    *
    * @param violatingRowCount all rows of the violating groups
+   * @param nullRemovalRowCount those of {@code removalRowCount} that have a NULL in the LHS
    * @param groups every part of a group if the groups are spread, and otherwise violating groups
    */
   public record Tally(
-      long violatingGroupCount, long removalRowCount, long violatingRowCount, List<Group> groups) {
-    public static final Tally EMPTY = new Tally(0, 0, 0, List.of());
+      long violatingGroupCount,
+      long removalRowCount,
+      long violatingRowCount,
+      long nullRemovalRowCount,
+      List<Group> groups) {
+    public static final Tally EMPTY = new Tally(0, 0, 0, 0, List.of());
 
     /** Counts a group that is whole. */
     public static Tally ofGroup(Group group) {
-      return group.rowCount > group.keptRowCount
-          ? new Tally(1, group.rowCount - group.keptRowCount, group.rowCount, List.of(group))
+      long removalCount = group.rowCount - group.keptRowCount;
+      return removalCount > 0
+          ? new Tally(
+              1,
+              removalCount,
+              group.rowCount,
+              hasNull(group.lhsCodes) ? removalCount : 0,
+              List.of(group))
           : EMPTY;
     }
 
@@ -46,6 +68,7 @@ public record CountViolations(
           tallies.stream().mapToLong(Tally::violatingGroupCount).sum(),
           tallies.stream().mapToLong(Tally::removalRowCount).sum(),
           tallies.stream().mapToLong(Tally::violatingRowCount).sum(),
+          tallies.stream().mapToLong(Tally::nullRemovalRowCount).sum(),
           tallies.stream().flatMap(tally -> tally.groups.stream()).limit(groupLimit).toList());
     }
   }

@@ -46,6 +46,7 @@ final class ViolationCounter {
     long groupCount = 0;
     long totalRemovalCount = 0;
     long totalRowCount = 0;
+    long nullRemovalCount = 0;
     for (int group = 0; group < groups.count(); group++) {
       long removalCount = partition.countRemovals(groups, group, ids);
       if (removalCount > 0 || request.spread()) {
@@ -53,12 +54,15 @@ final class ViolationCounter {
         groupCount++;
         totalRemovalCount += removalCount;
         totalRowCount += rowCount;
+        if (CountViolations.hasNull(readCodes(partition.getKeptRecord(), item.lhs()))) {
+          nullRemovalCount += removalCount;
+        }
         if (listed.size() < request.groupLimit()) {
           listed.add(describeGroup(group, rhs, rowCount, rowCount - removalCount));
         }
       }
     }
-    return new Tally(groupCount, totalRemovalCount, totalRowCount, listed);
+    return new Tally(groupCount, totalRemovalCount, totalRowCount, nullRemovalCount, listed);
   }
 
   private CountViolations.Group describeGroup(int group, int[] rhs, long rowCount, long keptCount) {

@@ -5,13 +5,11 @@ import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
 import dev.keymine.engine.search.state.SearchSpace;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.shuffle.driver.RowSample;
-import dev.keymine.lattice.ChanceModel;
-import dev.keymine.lattice.ClassStatistics;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.LhsStatistics;
-import dev.keymine.lattice.ProfileResult;
+import dev.keymine.lattice.RealRule;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,30 +18,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures every class and some small left-hand sides, for summaries and exports. The figures
- * depend on the rows alone, and not on the codes or on the checks that the search has run.
+ * Counts the distinct values of every class and of some small left-hand sides, for summaries and
+ * exports. The figures depend on the rows alone, and not on the codes or on the checks that the
+ * search has run.
  */
 public final class LhsRanker {
-  private static final int MAX_RANKED_COUNT = 4096;
 
-  /** The smallest items, among which the real ones are looked for. */
-  public static final int MAX_JUDGED_COUNT = 1 << 14;
-
-  private static final int JUDGED_SLICE_SIZE = 2048;
+  /** The smallest items, among which the measured ones are chosen. */
+  public static final int MAX_COMPARED_COUNT = 1 << 14;
 
   /** The most sampled rows that are read to estimate distinct counts, over all left-hand sides. */
   private static final int ESTIMATE_ROW_BUDGET = 1 << 22;
 
   /** The most rows that a worker sorts for exact counts, which takes it about a CPU second. */
   private static final double COUNT_ROW_BUDGET = 1 << 26;
-
-  /** The same for counts of violations, each of which reads the rows about twice. */
-  private static final double REMOVAL_ROW_BUDGET = COUNT_ROW_BUDGET / 2;
 
   /** Senders merge the rows of an LHS with few values, whose count costs only this share. */
   private static final double MERGED_COST_SHARE = 0.25;
@@ -59,11 +54,6 @@ public final class LhsRanker {
 
   /** In rows of one worker. A job of level 1 is run for its columns, and so counts all of them. */
   private double remainingBudget;
-
-  /** The statistics of a {@link ProfileResult}. */
-  public record Ranking(List<LhsStatistics> lhsStatistics, List<ClassStatistics> classStatistics) {
-    public static final Ranking EMPTY = new Ranking(List.of(), List.of());
-  }
 
   private LhsRanker(
       ClusterSession session,
@@ -85,16 +75,17 @@ public final class LhsRanker {
   }
 
   /** Without {@code narrow}, it uses only the sample and contacts no worker. */
-  public static Ranking rankLeftHandSides(
+  public static List<LhsStatistics> rankLeftHandSides(
       ClusterSession session,
       SearchState state,
       RowSample sample,
       @Nullable FingerprintValidator narrow,
-      List<ItemBlock> blocks) {
-    return new LhsRanker(session, state, sample, narrow).measureItems(blocks);
+      List<ItemBlock> blocks,
+      List<RealRule> rules) {
+    return new LhsRanker(session, state, sample, narrow).measureItems(blocks, rules);
   }
 
-  private Ranking measureItems(List<ItemBlock> blocks) {
+  private List<LhsStatistics> measureItems(List<ItemBlock> blocks, List<RealRule> rules) {
     SearchSpace space = state.space;
     List<LhsStatistics> singles =
         estimateCounts(
@@ -102,38 +93,15 @@ public final class LhsRanker {
                 .mapToObj(bit -> space.getEmptySet().with(bit))
                 .toList());
     countExactly(singles, singles.size());
-    LhsStatistics[] countsByBit = new LhsStatistics[space.getBitCount()];
-    Arrays.setAll(countsByBit, bit -> new LhsStatistics(new int[] {bit}, session.rowCount, true));
-    singles.forEach(single -> countsByBit[single.classIndexes()[0]] = single);
-    List<ClassStatistics> classes =
-        ClassMeasurer.measureClasses(session, space, sample, List.of(countsByBit));
-
-    List<Item> items = chooseSmallItems(blocks, MAX_JUDGED_COUNT);
     int limit = ESTIMATE_ROW_BUDGET / Math.max(1024, sample.getRowCount());
     List<LhsStatistics> composites =
-        estimateCounts(chooseComposites(items, new ChanceModel(session.rowCount, classes), limit));
+        estimateCounts(
+            chooseComposites(chooseSmallItems(blocks, MAX_COMPARED_COUNT), singles, rules, limit));
     countExactly(composites, MAX_COUNTED_COMPOSITE_COUNT);
     List<LhsStatistics> ranked = new ArrayList<>(singles);
     ranked.addAll(composites);
     ranked.sort(Comparator.comparingLong(LhsStatistics::distinctCount));
-    return new Ranking(
-        List.copyOf(ranked.subList(0, Math.min(MAX_RANKED_COUNT, ranked.size()))),
-        addRemovalCounts(classes, items));
-  }
-
-  private List<ClassStatistics> addRemovalCounts(List<ClassStatistics> classes, List<Item> items) {
-    if (narrow == null || session.options.keysOnly()) {
-      return classes;
-    }
-    List<Item> singles = items.stream().filter(item -> item.lhs().size() == 1).toList();
-    remainingBudget = Double.isInfinite(remainingBudget) ? remainingBudget : REMOVAL_ROW_BUDGET;
-    return RemovalMeasurer.addRemovalCounts(
-        session,
-        state.space,
-        classes,
-        (lhs, rhs) ->
-            singles.stream().anyMatch(item -> item.lhs().contains(lhs) && item.rhs().contains(rhs)),
-        this::reserveBudget);
+    return List.copyOf(ranked);
   }
 
   /** Estimates left-hand sides that are not keys, and so have at least one redundant row. */
@@ -215,35 +183,30 @@ public final class LhsRanker {
 
   /**
    * Returns up to {@code limit} composite non-key left-hand sides: the real ones, and then the
-   * accidental ones, each by size and by how often their columns would collide.
+   * accidental ones, each by size and by the combinations of their columns' values.
    */
-  private List<ColumnSet> chooseComposites(List<Item> items, ChanceModel model, int limit) {
-    record Ranked(int[] lhs, boolean accidental, double collisionCount) {}
-    Comparator<Ranked> order =
-        Comparator.comparing(Ranked::accidental)
-            .thenComparingInt(ranked -> ranked.lhs.length)
-            .thenComparingDouble(ranked -> -ranked.collisionCount)
-            .thenComparing(Ranked::lhs, Arrays::compare);
-    List<Item> composites = items.stream().filter(item -> item.lhs().size() > 1).toList();
-    Ranked[] judged = new Ranked[composites.size()];
-    session.compute.runSlices(
-        judged.length,
-        JUDGED_SLICE_SIZE,
-        (start, end) -> {
-          for (int i = start; i < end; i++) {
-            int[] lhs = composites.get(i).lhs().toArray();
-            boolean accidental = true;
-            for (int rhs : composites.get(i).rhs().toArray()) {
-              accidental =
-                  accidental && model.isAccidental(lhs, rhs, model.estimateViolations(lhs, rhs));
-            }
-            judged[i] = new Ranked(lhs, accidental, model.estimateCollisions(lhs));
-          }
-        });
-    return Arrays.stream(judged)
-        .sorted(order)
+  private List<ColumnSet> chooseComposites(
+      List<Item> items, List<LhsStatistics> singles, List<RealRule> rules, int limit) {
+    double[] logCounts = new double[state.space.getBitCount()];
+    singles.forEach(
+        single -> logCounts[single.classIndexes()[0]] = Math.log((double) single.distinctCount()));
+    Set<ColumnSet> realSets =
+        rules.stream().map(rule -> state.space.findClasses(rule.lhs())).collect(Collectors.toSet());
+    record Ranked(ColumnSet lhs, boolean accidental, double logCombinationCount) {}
+    return items.stream()
+        .map(Item::lhs)
+        .filter(lhs -> lhs.size() > 1)
+        .map(lhs ->
+            new Ranked(
+                lhs,
+                !realSets.contains(lhs),
+                Arrays.stream(lhs.toArray()).mapToDouble(bit -> logCounts[bit]).sum()))
+        .sorted(
+            Comparator.comparing(Ranked::accidental)
+                .thenComparingInt(ranked -> ranked.lhs.size())
+                .thenComparingDouble(Ranked::logCombinationCount))
         .limit(limit)
-        .map(ranked -> state.space.getEmptySet().with(ranked.lhs))
+        .map(Ranked::lhs)
         .toList();
   }
 

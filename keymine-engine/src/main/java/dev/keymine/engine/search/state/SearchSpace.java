@@ -3,6 +3,7 @@ package dev.keymine.engine.search.state;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -43,6 +44,18 @@ public record SearchSpace(
       members[i] = classes.get(i + 1)[0];
     }
     return members;
+  }
+
+  /** Returns the classes of some table columns. A constant column has none. */
+  public ColumnSet findClasses(int... columnIndexes) {
+    return getEmptySet()
+        .with(
+            IntStream.range(1, classes.size())
+                .filter(bit ->
+                    Arrays.stream(columnIndexes)
+                        .anyMatch(column ->
+                            Arrays.stream(classes.get(bit)).anyMatch(member -> member == column)))
+                .toArray());
   }
 
   /** Returns the columns on which some two rows agree. */

@@ -20,6 +20,7 @@ import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.MaximalSetFilter;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.PackedSets;
+import dev.keymine.lattice.RealRule;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -392,6 +393,13 @@ public final class SearchState {
 
   public ColumnSet computeClosure(ColumnSet lhs) {
     return verifiedItems.computeClosure(lhs, universe);
+  }
+
+  /** Returns whether table columns are known to determine {@code rhs}, or {@link RealRule#KEY}. */
+  public boolean isVerified(int[] lhs, int rhs) {
+    ColumnSet rhsClasses =
+        rhs == RealRule.KEY ? space.getEmptySet().with(ItemBlock.KEY_BIT) : space.findClasses(rhs);
+    return computeClosure(space.findClasses(lhs)).containsAll(rhsClasses);
   }
 
   public List<Item> getVerifiedItems() {

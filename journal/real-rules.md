@@ -1,0 +1,58 @@
+# Real rules of a dirty table
+
+## Problem
+
+The [earlier judgment](accidental-items.md) sorted the exact items into real and accidental ones. At any size a real rule has a bad row, and is then no exact item.
+On generated order lines with typos, failed lookups and retried inserts, the contract of 0.4.0 had none of the broken rules. It also relied on column names.
+
+## Decision
+
+The rules are found apart from the exact search, directly after level 1, and stored in the result file (version 3). Reports judge nothing: an item is real if the rules imply it.
+
+**The sample.** 32,768 uniform rows of 4 billion have no two lines of one order. Sampling by a hash of the code would give whole groups, but codes differ between a cold run and the next night.
+So the first values of each selective column in the uniform sample are *anchors*. One scan counts their rows, which also estimates the distinct values without bias, and a second fetches up to
+2,048 rows for each column. Rows are drawn by their file's checksum and their index, so workers and shard order do not matter. All tests run on the pooled rows. They compare a rule with
+chance on the same rows, so the pool need not be uniform.
+
+**The statistic.** Every test yields trials, an observed rate and the rate of chance (`Evidence`). A rule needs at most 15% of the predicted violations, and a Chernoff bound
+of ln(left-hand sides of its size) + 3.
+
+| Test, for each LHS column x | Trials | Chance |
+|---|---|---|
+| Dependency | Rows that repeat an LHS value | The RHS as distributed among the rows that agree on the other LHS columns |
+| The same, for each other determinant of the RHS | Its entities beside the largest of each group, weighted by rows, with Kish's effective count | The same |
+| Key; composite dependency | Pairs that agree on the other LHS columns (and differ on the RHS) | x is independent of those columns |
+
+**The counts** use the counters of rule jobs, once for each LHS, and not at all for what level 1 has verified. Senders merge equal records there, and only groups with a conflicting
+fingerprint are shuffled again. A tally now also has the removals in groups with a NULL, so one count serves both treatments of NULL.
+
+## What failed
+
+The first version had precision and recall 1 on six seeds of the order lines. Two further families were written to break it: claims (integer cents, random ids, nullable and wrong references,
+a lookup of three columns) and a sorted stock snapshot without a surrogate key. The figures are dependencies on four seeds of each, at 150,000 rows.
+
+| Version | Precision | Recall |
+|---|---|---|
+| First | 0.85 | 0.90 |
+| With the first four changes below, and without two rules that the claims generator had by mistake; not measured alone | 0.96 | 0.97 |
+
+| Wrong answer | Cause | Change |
+|---|---|---|
+| `(day, temperature) -> store` | Enough independent columns separate 12 stores | The test on pairs for every composite dependency. It replaced two special cases. |
+| `(grams, store) -> reorder` instead of `(sku, store)` | The coarser LHS went first, and 3% of errors were allowed | The entities behind each LHS column must not contradict the rule |
+| `area -> store` | Two values have a spacing of 1 after dividing by their gap | A spacing needs five values |
+| `MeasureCode -> MeasureName` was missing in the hospital table | 36 typos were charged to the 40 rows that a slightly finer column separates | Errors within the largest entity of a group are no trials |
+| `ProviderNumber` lost to `PhoneNumber` in that table | One typo twice among 20 rows counted as a second entity | A second entity needs a quarter of its group, not a tenth |
+| `(l_quantity, p_retailprice)` as a key of TPC-H | Rows that repeat a nearly unique column were dropped as duplicates, and with them its collisions | A duplicate must agree on most columns |
+| `l_receiptdate -> l_linestatus`, `destination_depot -> country`, `distance -> dest` | They are wrong for 0.3% to 1.9% of the rows, all in a few groups | A limit on large minorities, and on the errors beside an unrelated determinant |
+| Over 2,000 candidates on scms-shipments | The screen stopped in the first, largest group | Each group gets its share of the pairs |
+
+An absolute `max_violations` failed on five times the rows, so the tolerance is a percentage. Dropping every inverse of a formula would lose `(start, end) -> days`,
+whose result has the fewest values; only the inverses of a product are dropped.
+
+## Not solved
+
+- `fnlwgt -> sex, race` in Adult passes, and its labels reject it. A preference of 98% cannot be told from a rule with 2% of errors.
+- Rules towards a nearly constant column (`ZipCode -> State` with 4% of typos) and among very few entities (`weekday -> weekend`, with 7) can be missed.
+- The form of a column comes from 256 rows. In a sorted table those may hold one value, and an id then looks like any other number.
+- A result of an earlier release has no sample. Its rules are derived from its items and distinct counts with the same statistic, as if all values were equally frequent.

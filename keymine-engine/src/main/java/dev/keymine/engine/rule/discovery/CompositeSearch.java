@@ -1,0 +1,229 @@
+package dev.keymine.engine.rule.discovery;
+
+import dev.keymine.common.Compute;
+import dev.keymine.engine.rule.discovery.CompositeScreen.Candidate;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.RealRules;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Proposes the rules with several LHS columns, from the candidates of a {@link CompositeScreen}.
+ */
+final class CompositeSearch {
+  /** Keys beyond {@link RealRules#MAX_LEVEL} are searched only while no key is known. */
+  private static final int MAX_KEY_SIZE = 6;
+
+  /** The most candidates of one level that are tested. */
+  private static final int MAX_TESTED_COUNT = 2048;
+
+  /** The most rules with several LHS columns that are proposed. */
+  private static final int MAX_ACCEPTED_COUNT = 256;
+
+  /** A dependency is tested among the groups of at most this many composite rules of its RHS. */
+  private static final int MAX_DETERMINANT_COUNT = 8;
+
+  /** A column with this many times the values of each other one of a formula is its result. */
+  private static final int MIN_RESULT_RATIO = 2;
+
+  private final RuleJudge judge;
+  private final SingleColumnSearch singles;
+  private final RuleSet rules;
+  private final Predicate<Proposal> isRefuted;
+  private final Compute compute;
+  private final List<Proposal> accepted = new ArrayList<>();
+  private final Map<ColumnSet, int[]> idsByLhs = new HashMap<>();
+  private RowGroups rows;
+  private int searchedLevel = 1;
+  private boolean truncated;
+
+  CompositeSearch(
+      RuleJudge judge,
+      SingleColumnSearch singles,
+      RowGroups rows,
+      RuleSet rules,
+      Predicate<Proposal> isRefuted,
+      Compute compute) {
+    this.judge = judge;
+    this.singles = singles;
+    this.rows = rows;
+    this.rules = rules;
+    this.isRefuted = isRefuted;
+    this.compute = compute;
+  }
+
+  /** Adds the rules with up to {@code maxLhsSize} columns on the left. */
+  void addRules(int maxLhsSize, boolean keysOnly) {
+    if (maxLhsSize < 2) {
+      return;
+    }
+    CompositeScreen screen = new CompositeScreen(judge, singles, rows, compute);
+    for (int level = 2; level <= getLastLevel(maxLhsSize); level++) {
+      boolean isDependencyLevel = level <= RealRules.MAX_LEVEL;
+      List<Candidate> candidates =
+          screen.screenLevel(
+              rows, rules, isDependencyLevel && !keysOnly, level == getLastLevel(maxLhsSize));
+      if (candidates == null) {
+        truncated |= isDependencyLevel;
+        break;
+      }
+      addKeys(selectCandidates(candidates, true));
+      addDependencies(selectCandidates(candidates, false));
+      searchedLevel = Math.min(level, RealRules.MAX_LEVEL);
+    }
+    removeExplainedRules();
+  }
+
+  int getSearchedLevel() {
+    return searchedLevel;
+  }
+
+  boolean isTruncated() {
+    return truncated;
+  }
+
+  private int getLastLevel(int maxLhsSize) {
+    return Math.min(maxLhsSize, rules.listKeys().isEmpty() ? MAX_KEY_SIZE : RealRules.MAX_LEVEL);
+  }
+
+  private List<Candidate> selectCandidates(List<Candidate> candidates, boolean keys) {
+    List<Candidate> open =
+        candidates.stream()
+            .filter(each ->
+                each.rule().isKey() == keys
+                    && !isRefuted.test(each.rule())
+                    && !rules.implies(each.rule()))
+            .sorted(
+                Comparator.comparingDouble(Candidate::differenceRate)
+                    .thenComparingDouble(each -> keys ? each.pairCount() : -each.pairCount()))
+            .toList();
+    truncated |= open.size() > MAX_TESTED_COUNT;
+    return open.subList(0, Math.min(open.size(), MAX_TESTED_COUNT));
+  }
+
+  private void addKeys(List<Candidate> candidates) {
+    Predicate<Proposal> isReal =
+        key -> judge.isRealKey(rows, key.lhs(), listCompositeKeys(), rules);
+    // The key of an order's id then explains the one of its total.
+    Comparator<Candidate> order =
+        Comparator.comparing((Candidate each) ->
+            Arrays.stream(each.rule().lhs().toArray())
+                .mapToObj(judge::getRole)
+                .max(Comparator.naturalOrder())
+                .orElseThrow());
+    List<Proposal> keys = acceptRules(candidates, isReal, order);
+    for (Proposal key : keys) {
+      rows = rows.dropRepeats(numberGroups(key.lhs()));
+    }
+  }
+
+  private List<ColumnSet> listCompositeKeys() {
+    return rules.listKeys().stream().filter(key -> key.size() > 1).toList();
+  }
+
+  /** The LHS with the fewest values goes first: a price, and not the product that has it. */
+  private void addDependencies(List<Candidate> candidates) {
+    var _ =
+        acceptRules(
+            candidates,
+            this::isRealDependency,
+            Comparator.<Candidate>comparingDouble(each -> -each.pairCount())
+                .thenComparingLong(each -> -judge.getValueCount(each.rule().rhs())));
+  }
+
+  /** Tests all candidates at once, and then each real one beside those that precede it. */
+  private List<Proposal> acceptRules(
+      List<Candidate> candidates, Predicate<Proposal> isReal, Comparator<Candidate> order) {
+    boolean[] passed = new boolean[candidates.size()];
+    compute.runAll(passed.length, i -> passed[i] = isReal.test(candidates.get(i).rule()));
+    List<Proposal> added = new ArrayList<>();
+    for (Candidate candidate :
+        IntStream.range(0, passed.length)
+            .filter(i -> passed[i])
+            .mapToObj(candidates::get)
+            .sorted(order)
+            .toList()) {
+      Proposal rule = candidate.rule();
+      if (accepted.size() == MAX_ACCEPTED_COUNT) {
+        truncated = true;
+      } else if (!rules.implies(rule)
+          && (added.stream().noneMatch(other -> other.rhs() == rule.rhs())
+              || compute.call(() -> isReal.test(rule)))) {
+        added.add(rule);
+        accepted.add(rule);
+        rules.proposals.add(rule);
+        if (!rule.isKey() && listRivals(rule).size() < MAX_DETERMINANT_COUNT) {
+          idsByLhs.computeIfAbsent(rule.lhs(), this::numberGroups);
+        }
+      }
+    }
+    return added;
+  }
+
+  private int[] numberGroups(ColumnSet lhs) {
+    return judge.groupRows(rows, lhs).numberGroups(judge.sample.rowCount());
+  }
+
+  private boolean isRealDependency(Proposal rule) {
+    List<int[]> determinantIds =
+        judge.listIds(singles.listOtherDeterminants(rule.lhs(), rule.rhs()));
+    listRivals(rule).forEach(rival -> determinantIds.add(getIds(rival)));
+    List<int[]> finerIds = new ArrayList<>();
+    for (int column : rule.lhs().toArray()) {
+      finerIds.addAll(judge.listIds(singles.listOtherDeterminants(rule.lhs(), column)));
+    }
+    return judge.isRealDependency(rows, rule, determinantIds, finerIds)
+        && judge.separatesRhsValues(rows, rule);
+  }
+
+  /** Returns the first other composite rules of the same RHS. */
+  private List<Proposal> listRivals(Proposal rule) {
+    return accepted.stream()
+        .filter(other ->
+            other.rhs() == rule.rhs() && !other.equals(rule) && idsByLhs.containsKey(other.lhs()))
+        .limit(MAX_DETERMINANT_COUNT)
+        .toList();
+  }
+
+  private int[] getIds(Proposal rule) {
+    return Objects.requireNonNull(idsByLhs.get(rule.lhs()));
+  }
+
+  /** Removes the dependencies that invert a formula, or only approximate a later one. */
+  private void removeExplainedRules() {
+    List<Proposal> dependencies = accepted.stream().filter(rule -> !rule.isKey()).toList();
+    boolean[] explained = new boolean[dependencies.size()];
+    compute.runAll(
+        explained.length,
+        i -> {
+          Proposal rule = dependencies.get(i);
+          explained[i] =
+              dependencies.stream().anyMatch(formula -> invertsFormula(rule, formula))
+                  || listRivals(rule).stream()
+                      .anyMatch(rival ->
+                          accepted.indexOf(rival) > accepted.indexOf(rule)
+                              && !judge.isRealDependency(
+                                  rows, rule, List.of(getIds(rival)), List.of()));
+        });
+    IntStream.range(0, explained.length)
+        .filter(i -> explained[i])
+        .forEach(i -> rules.proposals.remove(dependencies.get(i)));
+  }
+
+  /** A product has far more values than its factors. The direction of a sum does not show. */
+  private boolean invertsFormula(Proposal rule, Proposal formula) {
+    return rule.rhs() != formula.rhs()
+        && rule.lhs().with(rule.rhs()).equals(formula.lhs().with(formula.rhs()))
+        && Arrays.stream(formula.lhs().toArray())
+            .allMatch(input ->
+                judge.getValueCount(formula.rhs())
+                    >= MIN_RESULT_RATIO * judge.getValueCount(input));
+  }
+}

@@ -1,0 +1,26 @@
+package dev.keymine.engine.rule.discovery;
+
+import java.util.List;
+
+/**
+ * Uniformly sampled rows, and the rows of some values of each selective column, in random order. It
+ * depends on the content of the shards alone, and not on their codes, order or workers.
+ *
+ * @param columns the profiled ones
+ */
+public record GroupSample(int rowCount, List<Column> columns) {
+  /** The id of NULL. */
+  static final int NULL_ID = 0;
+
+  /**
+   * One sampled column.
+   *
+   * @param ids by row; equal values have equal ids, which are at most {@code rowCount}
+   * @param valueCount an estimate of the table's distinct values, without NULL
+   */
+  record Column(int tableIndex, int[] ids, long valueCount) {}
+
+  int[] getIds(int column) {
+    return columns.get(column).ids;
+  }
+}

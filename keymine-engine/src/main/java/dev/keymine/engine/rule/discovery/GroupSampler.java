@@ -1,0 +1,275 @@
+package dev.keymine.engine.rule.discovery;
+
+import dev.keymine.common.Hashes;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.encoding.SplitIds;
+import dev.keymine.engine.rule.protocol.SampleGroups;
+import dev.keymine.kernel.record.CodeSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Collects a {@link GroupSample}. A uniform sample of a large table has no two lines of one order,
+ * so the workers also send the other rows of some sampled values, the <em>anchors</em>.
+ */
+public final class GroupSampler {
+  private static final int MAX_UNIFORM_ROW_COUNT = 1 << 15;
+  private static final int MIN_UNIFORM_ROW_COUNT = 1 << 11;
+
+  /** A wide table has fewer uniform rows. The anchors add at most as many again. */
+  private static final int MAX_UNIFORM_CODE_COUNT = 1 << 21;
+
+  /** The memory for each fetched code: its reply and its copies. */
+  private static final int BYTES_PER_CODE = 3 * Long.BYTES;
+
+  /** A column on which a smaller share of the pairs of rows agree gets anchors. */
+  private static final double MAX_ANCHORED_AGREE_RATE = 1e-3;
+
+  private static final int MAX_ANCHOR_COUNT = 512;
+  private static final int MIN_ANCHOR_COUNT = 32;
+  private static final int MAX_ANCHORED_ROW_COUNT = 2048;
+
+  /** The anchored rows of a column have at least this many values. */
+  private static final int MIN_GROUP_COUNT = 4;
+
+  private final ClusterSession session;
+  private final int[] columnIndexes;
+  private final int uniformRowCount;
+  private final double rate;
+  private final int batchSize;
+  private final long[] valueCounts;
+
+  private interface ColumnConsumer {
+    void acceptColumn(int column, long[] codes);
+  }
+
+  private GroupSampler(ClusterSession session, int[] columnIndexes, long memoryBytes) {
+    this.session = session;
+    this.columnIndexes = columnIndexes;
+    uniformRowCount =
+        Math.clamp(
+            MAX_UNIFORM_CODE_COUNT / columnIndexes.length,
+            MIN_UNIFORM_ROW_COUNT,
+            MAX_UNIFORM_ROW_COUNT);
+    rate = (double) uniformRowCount / session.rowCount;
+    long columnBytes = BYTES_PER_CODE * Math.min(session.rowCount, 2L * uniformRowCount);
+    batchSize = Math.clamp(memoryBytes / columnBytes, 1, columnIndexes.length);
+    valueCounts = new long[columnIndexes.length];
+  }
+
+  /**
+   * Samples the table columns {@code columnIndexes} from the shards of a table with rows.
+   *
+   * @param memoryBytes limits the columns that are fetched at once, and does not change the sample
+   */
+  public static GroupSample collectSample(
+      ClusterSession session, int[] columnIndexes, long memoryBytes) {
+    return new GroupSampler(session, columnIndexes, memoryBytes).collectSample();
+  }
+
+  private GroupSample collectSample() {
+    List<SampleGroups.Values> values = rate >= 1 ? List.of() : selectValues(drawAnchors());
+    GroupSample.Column[] columns = new GroupSample.Column[columnIndexes.length];
+    fetchColumns(
+        values,
+        (column, codes) -> {
+          int[] ids = numberValues(codes);
+          long valueCount = rate >= 1 ? Arrays.stream(ids).max().orElse(0) : valueCounts[column];
+          columns[column] = new GroupSample.Column(columnIndexes[column], ids, valueCount);
+        });
+    return new GroupSample(columns[0].ids().length, List.of(columns));
+  }
+
+  /** Returns by column the codes of its first sampled rows, or none if it needs no anchors. */
+  private long[][] drawAnchors() {
+    long[][] anchors = new long[columnIndexes.length][];
+    fetchColumns(
+        List.of(),
+        (column, codes) -> {
+          int[] counts = new int[codes.length + 1];
+          long pairCount = 0;
+          for (int id : numberValues(codes)) {
+            pairCount += id == GroupSample.NULL_ID ? 0 : counts[id]++;
+          }
+          // Further rows bring new values at most at the rate of the values that were seen once.
+          valueCounts[column] =
+              Arrays.stream(counts).filter(count -> count > 0).count()
+                  + (long)
+                      (Arrays.stream(counts).filter(count -> count == 1).count() * (1 / rate - 1));
+          boolean isSelective =
+              pairCount < MAX_ANCHORED_AGREE_RATE * codes.length * codes.length / 2;
+          anchors[column] =
+              Arrays.stream(codes)
+                  .filter(code -> code != CodeSource.NULL_CODE)
+                  .limit(isSelective ? MAX_ANCHOR_COUNT : 0)
+                  .toArray();
+        });
+    return anchors;
+  }
+
+  /** Counts the rows of the anchors, and selects the first repeated ones of each column. */
+  private List<SampleGroups.Values> selectValues(long[][] anchors) {
+    int[] columns = IntStream.range(0, anchors.length).filter(i -> anchors[i].length > 0).toArray();
+    if (columns.length == 0) {
+      return List.of();
+    }
+    int rowLimit = Math.min(MAX_ANCHORED_ROW_COUNT, uniformRowCount / columns.length);
+    List<Map<Long, Integer>> drawCounts = new ArrayList<>();
+    for (int column : columns) {
+      Map<Long, Integer> counts = new LinkedHashMap<>();
+      Arrays.stream(anchors[column])
+          .limit(Math.max(MIN_ANCHOR_COUNT, rowLimit))
+          .forEach(code -> counts.merge(code, 1, Integer::sum));
+      drawCounts.add(counts);
+    }
+    long[][] codes =
+        drawCounts.stream()
+            .map(counts -> counts.keySet().stream().mapToLong(code -> code).toArray())
+            .toArray(long[][]::new);
+    long[][] rowCounts =
+        countRows(Arrays.stream(columns).map(i -> columnIndexes[i]).toArray(), codes);
+    List<SampleGroups.Values> values = new ArrayList<>();
+    for (int i = 0; i < columns.length; i++) {
+      int tableIndex = columnIndexes[columns[i]];
+      int[] weights = drawCounts.get(i).values().stream().mapToInt(count -> count).toArray();
+      valueCounts[columns[i]] = estimateValueCount(tableIndex, weights, rowCounts[i]);
+      SampleGroups.Values selected = selectGroups(tableIndex, codes[i], rowCounts[i], rowLimit);
+      if (selected.codes().length > 0) {
+        values.add(selected);
+      }
+    }
+    return values;
+  }
+
+  private long[][] countRows(int[] tableIndexes, long[][] codes) {
+    long[][] rowCounts = new long[codes.length][];
+    Arrays.setAll(rowCounts, i -> new long[codes[i].length]);
+    List<int[][]> replies =
+        session.stages.queryTable(shardIndexes ->
+            new SampleGroups.CountValues(
+                session.tag, session.table.getDataId(), shardIndexes, tableIndexes, codes));
+    for (int[][] reply : replies) {
+      for (int column = 0; column < codes.length; column++) {
+        for (int i = 0; i < reply[column].length; i += 2) {
+          rowCounts[column][reply[column][i]] += reply[column][i + 1];
+        }
+      }
+    }
+    return rowCounts;
+  }
+
+  /** A row whose value has k rows accounts for 1/k of a value, so the mean has no bias. */
+  private long estimateValueCount(int tableIndex, int[] weights, long[] rowCounts) {
+    double sum = 0;
+    for (int i = 0; i < weights.length; i++) {
+      sum += (double) weights[i] / rowCounts[i];
+    }
+    long nullCount = session.table.getEncoding().columns().get(tableIndex).nullCount();
+    return Math.round((session.rowCount - nullCount) * sum / Arrays.stream(weights).sum());
+  }
+
+  private static SampleGroups.Values selectGroups(
+      int tableIndex, long[] codes, long[] rowCounts, int rowLimit) {
+    long groupLimit = Math.max(2, rowLimit / MIN_GROUP_COUNT);
+    List<Integer> selected = new ArrayList<>();
+    long rowCount = 0;
+    for (int i = 0; i < codes.length && rowCount < rowLimit; i++) {
+      if (rowCounts[i] > 1) {
+        selected.add(i);
+        rowCount += Math.min(groupLimit, rowCounts[i]);
+      }
+    }
+    return new SampleGroups.Values(
+        tableIndex,
+        selected.stream().mapToLong(i -> codes[i]).toArray(),
+        selected.stream().mapToDouble(i -> (double) groupLimit / rowCounts[i]).toArray());
+  }
+
+  /** Passes the sampled codes of each column to {@code consumer}, on the compute threads. */
+  private void fetchColumns(List<SampleGroups.Values> values, ColumnConsumer consumer) {
+    for (int start = 0; start < columnIndexes.length; start += batchSize) {
+      int firstColumn = start;
+      int[] batch =
+          Arrays.copyOfRange(
+              columnIndexes, start, Math.min(columnIndexes.length, start + batchSize));
+      List<SampleGroups.Rows> parts =
+          session
+              .stages
+              .queryTable(shardIndexes ->
+                  new SampleGroups(
+                      session.tag,
+                      session.table.getDataId(),
+                      shardIndexes,
+                      Arrays.stream(shardIndexes).mapToLong(this::computeSeed).toArray(),
+                      batch,
+                      rate,
+                      values))
+              .stream()
+              .flatMap(List::stream)
+              .toList();
+      int[] positions = shuffleRows(parts);
+      session.compute.runAll(
+          batch.length,
+          i -> {
+            long[] codes = new long[positions.length];
+            int row = 0;
+            for (SampleGroups.Rows part : parts) {
+              for (long code : part.codes()[i]) {
+                codes[positions[row++]] = code;
+              }
+            }
+            consumer.acceptColumn(firstColumn + i, codes);
+          });
+    }
+  }
+
+  private long computeSeed(int splitId) {
+    String checksum = session.snapshot.shards().get(SplitIds.getShardIndex(splitId)).checksum();
+    return Hashes.mixBits(checksum.hashCode());
+  }
+
+  /** Returns the position of each row in an order that depends only on the draws. */
+  private static int[] shuffleRows(List<SampleGroups.Rows> parts) {
+    long[] keys =
+        parts.stream()
+            .flatMapToDouble(part -> Arrays.stream(part.draws()))
+            .mapToLong(draw -> Hashes.mixBits(Double.doubleToLongBits(draw)))
+            .toArray();
+    Integer[] order = new Integer[keys.length];
+    Arrays.setAll(order, row -> row);
+    Arrays.sort(order, Comparator.comparingLong(row -> keys[row]));
+    int[] positions = new int[keys.length];
+    for (int position = 0; position < order.length; position++) {
+      positions[order[position]] = position;
+    }
+    return positions;
+  }
+
+  /** Numbers the values from 1, in the order of their first rows. */
+  private static int[] numberValues(long[] codes) {
+    int[] firstRows = new int[Integer.highestOneBit(codes.length + 1) * 4];
+    int[] ids = new int[codes.length];
+    int valueCount = 0;
+    for (int row = 0; row < codes.length; row++) {
+      if (codes[row] == CodeSource.NULL_CODE) {
+        continue;
+      }
+      int slot = (int) Hashes.mixBits(codes[row]) & (firstRows.length - 1);
+      while (firstRows[slot] != 0 && codes[firstRows[slot] - 1] != codes[row]) {
+        slot = (slot + 1) & (firstRows.length - 1);
+      }
+      if (firstRows[slot] == 0) {
+        firstRows[slot] = row + 1;
+        ids[row] = ++valueCount;
+      } else {
+        ids[row] = ids[firstRows[slot] - 1];
+      }
+    }
+    return ids;
+  }
+}

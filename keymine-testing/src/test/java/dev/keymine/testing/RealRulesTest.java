@@ -1,0 +1,166 @@
+package dev.keymine.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.lattice.RealRule;
+import dev.keymine.storage.spi.Snapshot;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The real rules of a dirty table that is larger than the sample, on a cluster. */
+@Timeout(300)
+class RealRulesTest {
+  private static final int ROW_COUNT = 240_000;
+  private static final List<String> NAMES =
+      List.of(
+          "id",
+          "order",
+          "line",
+          "customer",
+          "city",
+          "country",
+          "total",
+          "invoice",
+          "quantity",
+          "price",
+          "amount",
+          "method",
+          "flag");
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void findsExactlyTheTrueRulesAndCountsThemOnAllRows(int workerCount) throws IOException {
+    RandomTable table = createTable();
+    List<RealRule> rules = Objects.requireNonNull(profileTable(table, workerCount).rules()).rules();
+
+    assertThat(rules)
+        .map(RealRulesTest::formatRule)
+        .containsExactlyInAnyOrder(
+            "id",
+            "order,line",
+            "order>customer",
+            "order>total",
+            "order>invoice",
+            "order>method",
+            "customer>city",
+            "city>country",
+            "invoice>customer skip",
+            "quantity,price>amount");
+    assertThat(rules).filteredOn(RealRule::isBroken).hasSize(4);
+    for (RealRule rule : rules) {
+      assertThat(rule.violationCount())
+          .as(formatRule(rule))
+          .isEqualTo(countViolations(table, rule));
+    }
+    // Uniformly sampled rows alone would suggest over twice as many orders.
+    assertThat(rules)
+        .filteredOn(rule -> formatRule(rule).equals("order>total"))
+        .singleElement()
+        .satisfies(rule -> assertThat(rule.valueCountEstimate()).isBetween(55_000L, 65_000L));
+  }
+
+  private ProfileResult profileTable(RandomTable table, int workerCount) throws IOException {
+    try (FaultyCluster cluster =
+        new FaultyCluster(root, workerCount, FaultyCluster.Resources.DEFAULT)) {
+      cluster.writeShards(table, 1);
+      Snapshot snapshot = cluster.createSnapshot("table");
+      return cluster
+          .runJob(
+              FaultyCluster.DRIVER_ID,
+              FaultyCluster.createTag("job", 1),
+              snapshot,
+              0,
+              3,
+              SearchConfig.DEFAULT)
+          .result();
+    }
+  }
+
+  /**
+   * Returns orders of 4 lines, with typos and with retried inserts under new ids. A total nearly
+   * identifies its order, a customer prefers one method, and the flag is rarely set.
+   */
+  private static RandomTable createTable() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<List<String>> rows = new ArrayList<>();
+    for (int row = 0; row < ROW_COUNT; row++) {
+      int orderIndex = row / 4;
+      SplittableRandom order = new SplittableRandom(orderIndex);
+      int customer =
+          (int) (3000 * Math.pow(new SplittableRandom(~(orderIndex / 2)).nextDouble(), 3));
+      int city = new SplittableRandom(customer).nextInt(200);
+      int quantity = 1 + random.nextInt(20);
+      int price = 1 + random.nextInt(90);
+      rows.add(
+          Stream.of(
+                  row,
+                  orderIndex,
+                  row % 4,
+                  customer,
+                  "City " + city + (random.nextInt(500) == 0 ? "x" : ""),
+                  "K" + (row == 777 ? 99 : city % 9),
+                  order.nextInt(5_000_000) + ".25",
+                  order.nextInt(5) == 0 ? null : "I" + orderIndex / 2,
+                  quantity,
+                  price,
+                  quantity * price + (random.nextInt(300) == 0 ? 1 : 0),
+                  order.nextInt(5) == 0 ? order.nextInt(6) : customer % 6,
+                  random.nextInt(400) == 0)
+              .map(value -> value == null ? null : value.toString())
+              .toList());
+    }
+    for (int i = 0; i < 300; i++) {
+      List<String> retried = new ArrayList<>(rows.get(i * 701));
+      retried.set(0, Integer.toString(rows.size()));
+      rows.add(retried);
+    }
+    return new RandomTable(NAMES.size(), rows);
+  }
+
+  private static long countViolations(RandomTable table, RealRule rule) {
+    Map<List<String>, List<List<String>>> groups =
+        table.rows().stream()
+            .collect(
+                Collectors.groupingBy(
+                    row -> Arrays.stream(rule.lhs()).mapToObj(row::get).toList()));
+    groups.keySet().removeIf(lhs -> rule.skipsNulls() && lhs.stream().anyMatch(Objects::isNull));
+    long violationCount = 0;
+    for (List<List<String>> group : groups.values()) {
+      violationCount += group.size() - (rule.isKey() ? 1 : countMajority(group, rule.rhs()));
+    }
+    return violationCount;
+  }
+
+  private static long countMajority(List<List<String>> rows, int column) {
+    return Collections.max(
+        rows.stream()
+            .collect(
+                Collectors.groupingBy(
+                    row -> Optional.ofNullable(row.get(column)), Collectors.counting()))
+            .values());
+  }
+
+  private static String formatRule(RealRule rule) {
+    return Arrays.stream(rule.lhs()).mapToObj(NAMES::get).collect(Collectors.joining(","))
+        + (rule.isKey() ? "" : ">" + NAMES.get(rule.rhs()))
+        + (rule.skipsNulls() ? " skip" : "");
+  }
+}
