@@ -28,6 +28,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [shared-plans](shared-plans.md) | The second kernel: shared plans and screens; the first complete runs at scale |
 | | [kernel-module](kernel-module.md) | The kernel as a module, and replayed pivots as its benchmark |
 | | [bit-sliced-screens](bit-sliced-screens.md) | Wide tables and weighted thresholds for schemas with many small columns |
+| | [near-rules](near-rules.md) | Nearly true rules before the pivots, and proxies |
 | | [candidate-lists](candidate-lists.md) | The low levels from a list of candidates |
 | | [cold-pipeline](cold-pipeline.md) | The cold job: scan, encoding and single checks (*removed:* the seeding of sparse columns) |
 | | [next-night](next-night.md) | Reuse of an earlier job, as a scope of the search |

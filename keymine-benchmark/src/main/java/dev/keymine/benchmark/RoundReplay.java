@@ -56,6 +56,7 @@ record RoundReplay(RoundTask task, long[][] partitions, long[][] expectedSets, l
             task.route(),
             task.sentColumns(),
             task.closures(),
+            task.implications(),
             sets,
             task.coverRhs(),
             task.witnessBudget(),

@@ -214,6 +214,60 @@ class EnginePropertyTest {
   }
 
   @Test
+  void matchesReferenceOnNearlyTrueRules() {
+    SeedRunner.checkSeeds(
+        150,
+        root,
+        (random, directory) -> {
+          RandomTable table = createNearRuleTable(random);
+          SearchConfig config =
+              SearchConfig.builder()
+                  .setSampleRowCount(EngineScenario.chooseElement(random, 64, 256, 2048))
+                  .setMinNearRuleRowCount(0)
+                  .setShortJobWorkPerThread(EngineScenario.chooseElement(random, 20_000L, 1L << 30))
+                  .setMinHeavyRowCount(EngineScenario.chooseElement(random, 4L, 1024L))
+                  .setMaxWaveBytes(EngineScenario.chooseElement(random, 1024L, 1L << 30))
+                  .setMaxConflictCount(EngineScenario.chooseElement(random, 2, 1024, 1024))
+                  .setShuffleMode(ShuffleMode.WIDE)
+                  .setValidation(drawScenario(random, 1).search().validation())
+                  .build();
+          int hashBits = EngineScenario.chooseElement(random, 3, Long.SIZE, Long.SIZE);
+          checkJobs(
+              table,
+              new EngineScenario(3, 3, random.nextInt(1, 4), hashBits, false, config),
+              List.of(drawJob(table, random)),
+              random,
+              directory);
+        });
+    assertCounted("near_rule_scans", 10);
+    assertCounted("near_rule_regions", 10);
+  }
+
+  /** Half of the columns follow from an earlier one, except in up to 15 rows. */
+  private static RandomTable createNearRuleTable(SplittableRandom random) {
+    int columnCount = random.nextInt(9, 15);
+    int[][] rows = new int[random.nextInt(100, 700)][columnCount];
+    for (int column = 0; column < columnCount; column++) {
+      int parent = column > 0 && random.nextBoolean() ? random.nextInt(column) : -1;
+      int valueCount = random.nextInt(8) == 0 ? 1 : random.nextInt(2, 2 << random.nextInt(1, 6));
+      for (int[] row : rows) {
+        row[column] = 1 + (parent < 0 ? random.nextInt(valueCount) : row[parent] % valueCount);
+      }
+      for (int count = (1 << random.nextInt(5)) - 1; count > 0; count--) {
+        rows[random.nextInt(rows.length)][column] = random.nextInt(valueCount + 1);
+      }
+    }
+    return new RandomTable(
+        columnCount,
+        Arrays.stream(rows)
+            .map(row ->
+                Arrays.stream(row)
+                    .mapToObj(value -> value == 0 ? null : Integer.toString(value))
+                    .toList())
+            .toList());
+  }
+
+  @Test
   void matchesReferenceOnTheRoutesOfABand() {
     SeedRunner.checkSeeds(
         200,

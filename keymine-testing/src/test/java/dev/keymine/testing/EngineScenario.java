@@ -79,6 +79,7 @@ record EngineScenario(
                     2048 * scale,
                     defaults.maxWaveBytes()))
             .setMinHeavyRowCount(chooseElement(random, 2L, 4L, 16L, defaults.minHeavyRowCount()))
+            .setMinNearRuleRowCount(sampleRowCount == 8 ? defaults.minNearRuleRowCount() : 0)
             .setMaxConflictCount(chooseElement(random, 1, 4, defaults.maxConflictCount()))
             .setMinPilotBytes(chooseElement(random, 1L, 256L, defaults.minPilotBytes()))
             .setShortJobWorkPerThread(

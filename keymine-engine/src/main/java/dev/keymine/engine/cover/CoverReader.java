@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.kernel.region.BranchPlanner;
 import dev.keymine.kernel.region.BranchPlanner.Branch;
+import dev.keymine.kernel.region.Implications;
 import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.NegativeCover;
@@ -111,13 +112,18 @@ public final class CoverReader {
    * needless branches. It is repeated with the sets that have the most of its tail, for as long as
    * that removes some.
    */
-  public List<Branch> planBranches(PairRegion region, int[] order, List<ColumnSet> closures) {
-    return planBranches(cover.getContents(), region, order, closures);
+  public List<Branch> planBranches(
+      PairRegion region, int[] order, List<ColumnSet> closures, Implications implications) {
+    return planBranches(cover.getContents(), region, order, closures, implications);
   }
 
   /** The same, for the present or earlier {@code contents} of the cover. */
   public List<Branch> planBranches(
-      NegativeCover.Contents contents, PairRegion region, int[] order, List<ColumnSet> closures) {
+      NegativeCover.Contents contents,
+      PairRegion region,
+      int[] order,
+      List<ColumnSet> closures,
+      Implications implications) {
     PackedSets packed = contents.getPackedSets();
     long maxCount = getMaxSelectionCount();
     RegionSelector selector = new RegionSelector(region, session.compute);
@@ -131,7 +137,13 @@ public final class CoverReader {
               PackedSets.concatenate(packed.wordCount(), selected));
       List<Branch> branches =
           BranchPlanner.planBranches(
-              session.context.kernels(), sets, region, order, closures, session.compute);
+              session.context.kernels(),
+              sets,
+              region,
+              order,
+              closures,
+              implications,
+              session.compute);
       if (packed.countSets() <= maxCount
           || branches.isEmpty()
           || branches.size() >= previousCount) {

@@ -16,6 +16,7 @@ import java.util.function.LongSupplier;
  *     optional witnesses of one check of level 0 or 1
  * @param maxWaveBytes the most record bytes of a wave, or of a task of several ranges
  * @param minHeavyRowCount a value with fewer rows is never heavy
+ * @param minNearRuleRowCount a smaller table leaves its nearly true rules to the pivots
  * @param maxConflictCount the most conflicting fingerprints of a narrow shuffle that are all
  *     followed up
  * @param minPilotBytes a shuffle of this size tries a small wave first
@@ -39,6 +40,7 @@ public record SearchConfig(
     long witnessPlanningWorkLimit,
     long maxWaveBytes,
     long minHeavyRowCount,
+    long minNearRuleRowCount,
     int maxConflictCount,
     long minPilotBytes,
     ShuffleMode shuffleMode,
@@ -61,6 +63,7 @@ public record SearchConfig(
               .setSampleRowCount(512)
               .setMaxWaveBytes(2 << 20)
               .setMinHeavyRowCount(256)
+              .setMinNearRuleRowCount(0)
               .setMinPilotBytes(16 << 10)
               .setShuffleMode(ShuffleMode.WIDE)
               .setCheckpointInterval(Duration.ofMillis(200))
@@ -98,6 +101,7 @@ public record SearchConfig(
 
     private long maxWaveBytes = 1L << 30;
     private long minHeavyRowCount = 1 << 14;
+    private long minNearRuleRowCount = 1 << 16;
     private int maxConflictCount = 1 << 14;
     private long minPilotBytes = 64 << 20;
     private ShuffleMode shuffleMode = ShuffleMode.CHEAPEST;
@@ -152,6 +156,11 @@ public record SearchConfig(
 
     public Builder setMinHeavyRowCount(long minHeavyRowCount) {
       this.minHeavyRowCount = minHeavyRowCount;
+      return this;
+    }
+
+    public Builder setMinNearRuleRowCount(long minNearRuleRowCount) {
+      this.minNearRuleRowCount = minNearRuleRowCount;
       return this;
     }
 
@@ -225,6 +234,7 @@ public record SearchConfig(
           witnessPlanningWorkLimit,
           maxWaveBytes,
           minHeavyRowCount,
+          minNearRuleRowCount,
           maxConflictCount,
           minPilotBytes,
           shuffleMode,

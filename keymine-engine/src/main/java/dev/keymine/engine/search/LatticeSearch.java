@@ -14,6 +14,7 @@ import dev.keymine.engine.search.cost.CostModel;
 import dev.keymine.engine.search.fingerprint.driver.BasisSearch;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
 import dev.keymine.engine.search.level.driver.LevelBoundedSearch;
+import dev.keymine.engine.search.near.NearRuleSearch;
 import dev.keymine.engine.search.ranking.LhsRanker;
 import dev.keymine.engine.search.region.driver.RegionSearch;
 import dev.keymine.engine.search.state.FinishedRegions;
@@ -369,6 +370,9 @@ final class LatticeSearch implements AutoCloseable {
     session.statistics.startStep(
         level == PairRegion.UNLIMITED ? "Regions of all levels" : "Candidates up to level " + level,
         pass.reason());
+    if (level == PairRegion.UNLIMITED && mainProgress == null) {
+      NearRuleSearch.decideRules(session, searchState, Objects.requireNonNull(lastSample), regions);
+    }
     PassProgress progress =
         level == targetLevel && mainProgress != null
             ? mainProgress

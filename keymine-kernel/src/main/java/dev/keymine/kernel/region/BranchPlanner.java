@@ -14,11 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Divides the allowed columns of a region into a <em>tail</em>, within which the agree sets refute
  * every LHS, and <em>branches</em>. Every open candidate then contains a branch. Not thread-safe.
  *
- * <p>The tail grows greedily, in {@link Refuters}.
+ * <p>The tail grows greedily, in {@link Refuters}. A column outside it is no branch if one of its
+ * {@link Implications#proxies} is outside too, since the branch of that has all its pairs.
  */
 public final class BranchPlanner {
   private final KernelSelector kernels;
   private final List<ColumnSet> closures;
+  private final Implications implications;
+  private final DecidedRhs decidedRhs;
   private final BooleanSupplier cancelled;
   private final LongConsumer workCounter;
   private final int wordCount;
@@ -44,15 +47,18 @@ public final class BranchPlanner {
   BranchPlanner(
       KernelSelector kernels,
       List<ColumnSet> closures,
+      Implications implications,
       BooleanSupplier cancelled,
       LongConsumer workCounter) {
     this.kernels = kernels;
     this.workCounter = workCounter;
     this.closures = closures;
+    this.implications = implications;
+    decidedRhs = new DecidedRhs(closures, implications.decidedItems());
     this.cancelled = cancelled;
     wordCount = closures.getFirst().words().length;
     emptySet = new long[wordCount];
-    refuters = new Refuters(kernels, closures);
+    refuters = new Refuters(kernels, wordCount);
     branchSets = new SetBuffer(wordCount);
   }
 
@@ -75,10 +81,12 @@ public final class BranchPlanner {
       PairRegion region,
       int[] order,
       List<ColumnSet> closures,
+      Implications implications,
       Compute compute) {
     Compute.TaskGroup tasks = compute.createGroup();
     List<Branch> branches = new ArrayList<>();
-    BranchPlanner planner = new BranchPlanner(kernels, closures, tasks::hasFailed, _ -> {});
+    BranchPlanner planner =
+        new BranchPlanner(kernels, closures, implications, tasks::hasFailed, _ -> {});
     tasks.submit(() ->
         branches.addAll(planner.planBranches(new SetBuffer(sets, sets[0].length), region, order)));
     tasks.await();
@@ -108,7 +116,7 @@ public final class BranchPlanner {
     }
     if (region.extensionLimit() <= 1) {
       for (int column : region.extensionLimit() == 0 ? new int[0] : region.allowed().toArray()) {
-        if (!findOpenRhs(sets, column, region.rhs()).isEmpty()) {
+        if (!findOpenRhs(sets, region, column, region.rhs()).isEmpty()) {
           return true;
         }
       }
@@ -145,14 +153,17 @@ public final class BranchPlanner {
   private List<Branch> chooseBranches(
       SetBuffer sets, PairRegion region, int[] order, boolean appliesLimit) {
     long[] rhs = region.rhs().words();
-    refuters.loadSets(sets, rhs);
+    refuters.loadSets(sets, rhs, decidedRhs.listByColumn(region.path()));
     int[] columns = listUsableColumns(region, order, closures);
     workCounter.accept((long) columns.length * sets.size * wordCount);
     int count = 0;
     long[] open = new long[wordCount];
+    // The columns that are not in the tail.
+    long[] outside = new long[wordCount];
     for (int column : columns) {
-      if (refuters.findUnrefuted(column, rhs, open)) {
+      if (hasProxy(region, column, outside) || refuters.findUnrefuted(column, rhs, open)) {
         columns[count++] = column;
+        outside[column >>> 6] |= 1L << column;
       } else {
         refuters.addToTail(column);
       }
@@ -162,17 +173,42 @@ public final class BranchPlanner {
       count = retainShortCandidates(sets, region, order, columns, count);
     }
     List<Branch> branches = new ArrayList<>(count);
+    long[] proxied = new long[wordCount];
     for (int i = 0; i < count; i++) {
+      proxied[columns[i] >>> 6] |= hasProxy(region, columns[i], outside) ? 1L << columns[i] : 0;
+    }
+    ColumnSet remaining = new ColumnSet(outside).minus(new ColumnSet(proxied));
+    int[] proxiedColumns = new ColumnSet(proxied).toArray();
+    for (int i = 0; i < count; i++) {
+      if (!remaining.contains(columns[i])) {
+        continue;
+      }
+      remaining = remaining.without(columns[i]);
+      // Such a column is allowed in the first branch that it determines, and no later one.
+      for (int column : proxiedColumns) {
+        ColumnSet closure = closures.get(column);
+        if (closure.contains(columns[i]) && !intersects(closure.words(), remaining.words())) {
+          refuters.addToTail(column);
+        }
+      }
       if (refuters.findUnrefuted(columns[i], rhs, open)) {
         ColumnSet openRhs = new ColumnSet(open.clone());
         branches.add(
             new Branch(
                 columns[i],
-                region.extensionLimit() == 1 ? findOpenRhs(sets, columns[i], openRhs) : openRhs));
+                region.extensionLimit() == 1
+                    ? findOpenRhs(sets, region, columns[i], openRhs)
+                    : openRhs));
       }
       refuters.addToTail(columns[i]);
     }
     return branches;
+  }
+
+  /** Under a limit, a column has no proxy, since that would count as a member of its LHS. */
+  private boolean hasProxy(PairRegion region, int column, long[] candidates) {
+    return !region.isLimited()
+        && intersects(implications.proxies().get(column).words(), candidates);
   }
 
   /**
@@ -201,7 +237,7 @@ public final class BranchPlanner {
 
   private boolean hasCandidateInSubregion(SetBuffer sets, PairRegion subregion, int[] order) {
     if (nested == null) {
-      nested = new BranchPlanner(kernels, closures, cancelled, workCounter);
+      nested = new BranchPlanner(kernels, closures, implications, cancelled, workCounter);
     }
     branchSets.size = 0;
     branchSets.addRefuting(kernels.getKernel(), sets, 0, sets.size, subregion);
@@ -209,8 +245,8 @@ public final class BranchPlanner {
   }
 
   /** Returns the members of {@code rhs} that are open for the path with only {@code column}. */
-  private ColumnSet findOpenRhs(SetBuffer sets, int column, ColumnSet rhs) {
-    ColumnSet open = rhs.minus(closures.get(column));
+  private ColumnSet findOpenRhs(SetBuffer sets, PairRegion region, int column, ColumnSet rhs) {
+    ColumnSet open = rhs.minus(decidedRhs.listByColumn(region.path()).get(column));
     var _ =
         sets.removeRefuted(
             kernels.getKernel(), new ColumnSet(emptySet).with(column).words(), open.words());

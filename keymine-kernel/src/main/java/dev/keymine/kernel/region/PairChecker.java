@@ -62,7 +62,13 @@ final class PairChecker {
     this.round = round;
     closures = round.task.closures();
     kernels = round.kernels;
-    planner = new BranchPlanner(kernels, closures, round::isCancelled, round::countPlanningWork);
+    planner =
+        new BranchPlanner(
+            kernels,
+            closures,
+            round.task.getImplications(),
+            round::isCancelled,
+            round::countPlanningWork);
     planCost = round.budget.limits().planCost();
     emptySet = new long[round.comparator.setWordCount];
     agreeSet = emptySet.clone();

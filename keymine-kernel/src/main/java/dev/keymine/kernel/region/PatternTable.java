@@ -17,14 +17,12 @@ final class PatternTable {
 
   private final KernelSelector kernels;
   private final List<ColumnSet> closures;
-  private final List<ColumnSet> decidedRhs;
 
   private long[] entries = {};
 
-  PatternTable(KernelSelector kernels, List<ColumnSet> closures, List<ColumnSet> decidedRhs) {
+  PatternTable(KernelSelector kernels, List<ColumnSet> closures) {
     this.kernels = kernels;
     this.closures = closures;
-    this.decidedRhs = decidedRhs;
   }
 
   /** Returns the pattern of set {@code index} of the word-major {@code sets}. */
@@ -75,9 +73,14 @@ final class PatternTable {
     }
     int lowCount = Math.min(bits.length, BLOCK_COLUMN_COUNT);
     spreadToSubsets(0, size, lowCount, bits.length);
-    Implications low = new Implications(Arrays.copyOf(bits, lowCount), columns, rhsWord);
-    Implications high =
-        new Implications(Arrays.copyOfRange(bits, lowCount, bits.length), columns, rhsWord);
+    Subsets low =
+        new Subsets(Arrays.copyOf(bits, lowCount), columns, refuters.getDecidedRhs(), rhsWord);
+    Subsets high =
+        new Subsets(
+            Arrays.copyOfRange(bits, lowCount, bits.length),
+            columns,
+            refuters.getDecidedRhs(),
+            rhsWord);
     for (int block = 0; block < size >> lowCount; block++) {
       int start = block << lowCount;
       spreadToSubsets(start, start + (1 << lowCount), 0, lowCount);
@@ -100,7 +103,7 @@ final class PatternTable {
   }
 
   /** Turns the refuted right-hand sides of a block into the open ones. */
-  private void invertBlock(int start, Implications low, int impliedPattern, long rhs) {
+  private void invertBlock(int start, Subsets low, int impliedPattern, long rhs) {
     long[] table = entries;
     for (int i = 0; i < low.patterns.length; i++) {
       long lacking = (low.patterns[i] | impliedPattern) & ~(start + i);
@@ -109,11 +112,11 @@ final class PatternTable {
   }
 
   /** By subset of some columns, the pattern that they determine and their decided RHS. */
-  private final class Implications {
+  private final class Subsets {
     final int[] patterns;
     final long[] decided;
 
-    Implications(int[] bits, ColumnSet columns, int rhsWord) {
+    Subsets(int[] bits, ColumnSet columns, List<ColumnSet> decidedRhs, int rhsWord) {
       patterns = new int[1 << bits.length];
       decided = new long[patterns.length];
       for (int i = 0; i < bits.length; i++) {

@@ -15,18 +15,24 @@ final class Refuters {
   final SetBuffer sets;
 
   private final KernelSelector kernels;
-  private final List<ColumnSet> decidedRhs;
   private final int wordCount;
 
-  Refuters(KernelSelector kernels, List<ColumnSet> decidedRhs) {
+  /** By bit, the right-hand sides that need no search for an LHS with it. */
+  private List<ColumnSet> decidedRhs = List.of();
+
+  Refuters(KernelSelector kernels, int wordCount) {
     this.kernels = kernels;
-    this.decidedRhs = decidedRhs;
-    wordCount = decidedRhs.getFirst().words().length;
+    this.wordCount = wordCount;
     sets = new SetBuffer(2 * wordCount);
   }
 
+  List<ColumnSet> getDecidedRhs() {
+    return decidedRhs;
+  }
+
   /** Starts with an empty tail. */
-  void loadSets(SetBuffer source, long[] rhs) {
+  void loadSets(SetBuffer source, long[] rhs, List<ColumnSet> decided) {
+    decidedRhs = decided;
     sets.size = 0;
     sets.reserveSets(source.size);
     sets.size = source.size;

@@ -2,6 +2,7 @@ package dev.keymine.kernel.region;
 
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.lattice.ColumnSet;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentColumns the bits of the fields of the records, in the same order. Other columns
  *     outside the path always differ.
  * @param closures by bit, the column and those that it is verified to determine
+ * @param implications null if there are none
  * @param agreeSets the known sets that refute something in the region, in word-major layout
  * @param coverRhs the right-hand sides for which the driver keeps agree sets
  * @param witnessBudget the number of distinct agree sets at which a reducer stops
@@ -31,6 +33,7 @@ public record RoundTask(
     ColumnSet route,
     ColumnSet sentColumns,
     List<ColumnSet> closures,
+    @Nullable Implications implications,
     long[][] agreeSets,
     ColumnSet coverRhs,
     int witnessBudget,
@@ -39,6 +42,12 @@ public record RoundTask(
     int @Nullable [] digestColumnIndexes,
     long @Nullable [][] lostSets) {
   public static final long UNLIMITED_PLANNING_WORK = Long.MAX_VALUE;
+
+  Implications getImplications() {
+    return implications == null
+        ? new Implications(List.of(), Collections.nCopies(closures.size(), route.retainBelow(0)))
+        : implications;
+  }
 
   public RoundTask withAgreeSets(long[][] sets) {
     return copyTask(region, sets, planningWorkLimit);
@@ -60,6 +69,7 @@ public record RoundTask(
         route,
         sentColumns,
         closures,
+        implications,
         sets,
         coverRhs,
         witnessBudget,

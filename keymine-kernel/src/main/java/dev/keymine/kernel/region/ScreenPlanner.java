@@ -40,7 +40,7 @@ final class ScreenPlanner {
 
   private final RoundState round;
   private final List<ColumnSet> closures;
-  private final List<ColumnSet> decidedRhs;
+  private final DecidedRhs decidedRhs;
   private final SetBuffer sets;
   private final SetBuffer itemSets;
   private final Refuters refuters;
@@ -68,12 +68,12 @@ final class ScreenPlanner {
   ScreenPlanner(RoundState round) {
     this.round = round;
     closures = round.task.closures();
-    decidedRhs = round.task.closures();
+    decidedRhs = new DecidedRhs(closures, round.task.getImplications().decidedItems());
     int wordCount = round.comparator.setWordCount;
     sets = new SetBuffer(wordCount);
     itemSets = new SetBuffer(wordCount);
-    refuters = new Refuters(round.kernels, decidedRhs);
-    table = new PatternTable(round.kernels, closures, decidedRhs);
+    refuters = new Refuters(round.kernels, wordCount);
+    table = new PatternTable(round.kernels, closures);
     sample = new AgreementSample(wordCount);
   }
 
@@ -230,7 +230,8 @@ final class ScreenPlanner {
    * table is assumed only together with that. Returns the bits that each column then stands for.
    */
   private double[] assumeColumns(Layout layout) {
-    refuters.loadSets(sets, layout.region.rhs().words());
+    refuters.loadSets(
+        sets, layout.region.rhs().words(), decidedRhs.listByColumn(layout.region.path()));
     int[] assumed = layout.assumed.toArray();
     for (int i = assumed.length - 1; i >= 0; i--) {
       if (findImpliedColumn(layout, assumed[i]) < 0) {
@@ -271,7 +272,7 @@ final class ScreenPlanner {
         layout.region.requireColumn(item.lhs(), rhs));
     ColumnSet needed = layout.assumed;
     for (int column : layout.assumed.toArray()) {
-      if (decidedRhs.get(column).contains(item.rhsBit())
+      if (refuters.getDecidedRhs().get(column).contains(item.rhsBit())
           || !item.lhs().containsAll(closures.get(column).intersect(layout.columns))) {
         needed = needed.without(column);
       }

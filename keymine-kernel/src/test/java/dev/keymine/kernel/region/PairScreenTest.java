@@ -6,11 +6,13 @@ import dev.keymine.common.Compute;
 import dev.keymine.common.SequentialCompute;
 import dev.keymine.lattice.AgreeSetCollector;
 import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
 import dev.keymine.lattice.MaximalSetFilter;
 import dev.keymine.testsupport.CountingMemory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,12 +45,13 @@ class PairScreenTest {
       RandomStream stream = createTable(seed, columnCount, variedCount, rowCount);
       List<ColumnSet> maximalSets = listMaximalSets(stream);
       List<ColumnSet> cover = new ArrayList<>(maximalSets);
-      int divisor = 2 << seed % 8;
+      int divisor = 2 << seed % 5;
       cover.removeIf(_ -> stream.random.nextInt(divisor) == 0);
+      stream.implications = seed % 3 == 0 ? null : decideItems(stream, maximalSets, cover);
       missingCount += maximalSets.size() - cover.size();
 
       RoundResult result =
-          searchRows(stream, cover, new RoundLimits(8192, 7, 1, /* forcesScreens= */ true));
+          searchRows(stream, cover, new RoundLimits(8192, 7, 1, /* forcesScreens= */ seed % 4 > 0));
 
       cover.addAll(listSets(result.agreeSets().unpackSets(compute)));
       assertThat(result.isFinished()).isTrue();
@@ -76,6 +79,25 @@ class PairScreenTest {
     RoundLimits limits = new RoundLimits(8192, 7, 1 << 30, /* forcesScreens= */ false);
     assertThat(screened.isFinished()).isTrue();
     assertThat(screened.workCount()).isLessThan(searchRows(stream, cover, limits).workCount() / 3);
+  }
+
+  /** Draws items, and adds their violations to {@code cover}. All of a closure are proxies. */
+  private static Implications decideItems(
+      RandomStream stream, List<ColumnSet> maximalSets, List<ColumnSet> cover) {
+    List<Item> items =
+        IntStream.range(0, 6)
+            .mapToObj(i -> new Item(stream.drawSet(1 + i % 3), stream.drawSet(2)))
+            .toList();
+    Set<ColumnSet> known = new HashSet<>(cover);
+    maximalSets.stream()
+        .filter(
+            set -> !known.contains(set) && items.stream().anyMatch(item -> item.isRefutedBy(set)))
+        .forEach(cover::add);
+    return new Implications(
+        items,
+        IntStream.range(0, stream.closures.size())
+            .mapToObj(bit -> stream.closures.get(bit).without(bit))
+            .toList());
   }
 
   private RoundResult searchRows(RandomStream stream, List<ColumnSet> cover, RoundLimits limits) {

@@ -25,6 +25,7 @@ final class RandomStream {
   final ColumnSet empty;
   final ColumnSet sentColumns;
   RecordLayout layout;
+  @Nullable Implications implications;
 
   /** By bit. */
   final List<ColumnSet> closures = new ArrayList<>();
@@ -98,6 +99,7 @@ final class RandomStream {
         route,
         sentColumns,
         closures,
+        implications,
         BranchPlanner.selectSets(new KernelSelector(new ScalarKernel()), sets, region),
         region.rhs(),
         witnessBudget,

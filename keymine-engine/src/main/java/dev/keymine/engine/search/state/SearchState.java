@@ -10,6 +10,7 @@ import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.result.ResultBuilder;
 import dev.keymine.kernel.record.Witnesses;
 import dev.keymine.kernel.region.BranchPlanner.Branch;
+import dev.keymine.kernel.region.Implications;
 import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.kernel.region.RoundResult;
 import dev.keymine.lattice.ClosureIndex;
@@ -86,6 +87,8 @@ public final class SearchState {
   /** Items whose violations are in the cover, up to {@link #getExtensionLimit}. */
   private final List<Item> decidedItems = new ArrayList<>();
 
+  private final ImplicationCollector implications;
+
   private final Map<ColumnSet, LhsStatistics> lhsStatistics = new LinkedHashMap<>();
 
   /** Until the columns are {@code reduced}, even a search for keys needs every right-hand side. */
@@ -97,6 +100,7 @@ public final class SearchState {
     targetLevel = computeTargetLevel(session);
     universe = space.getUniverse();
     verifiedItems = new ClosureIndex(universe, List.of());
+    implications = new ImplicationCollector(space);
     maxListSize = session.config.maxUnpackedSetCount();
     cover =
         new NegativeCover(
@@ -283,7 +287,12 @@ public final class SearchState {
 
   /** See {@link CoverReader#planBranches}. Thread-safe. */
   public List<Branch> planBranches(PairRegion region, int[] order) {
-    return reader.planBranches(region, order, space.closures());
+    return reader.planBranches(region, order, space.closures(), getImplications());
+  }
+
+  /** Thread-safe. */
+  public Implications getImplications() {
+    return implications.getImplications();
   }
 
   /** Counts work in the unit of {@link RoundResult#workCount}. Thread-safe. */
@@ -388,7 +397,7 @@ public final class SearchState {
 
   /** Adds items that were decided under a cover whose sets this one has. */
   public void restoreDecided(List<Item> items) {
-    decidedItems.addAll(items);
+    items.forEach(this::recordDecided);
   }
 
   public ColumnSet computeClosure(ColumnSet lhs) {
@@ -409,6 +418,7 @@ public final class SearchState {
   public void addVerified(Item item) {
     if (!item.rhs().isEmpty()) {
       verifiedItems.addItem(item);
+      implications.addItem(item.lhs(), item.rhs());
     }
   }
 
@@ -417,9 +427,16 @@ public final class SearchState {
    * Every equal pair violates a key.
    */
   public void addDecided(Item item) {
+    ColumnSet rhs = recordDecided(item);
+    addVerified(new Item(item.lhs(), cover.findUnrefuted(item.lhs()).intersect(rhs)));
+  }
+
+  /** Returns the right-hand sides that {@code item} decides. */
+  private ColumnSet recordDecided(Item item) {
     ColumnSet rhs = item.isKey() ? cover.getRhs() : item.rhs();
     decidedItems.add(item);
-    addVerified(new Item(item.lhs(), cover.findUnrefuted(item.lhs()).intersect(rhs)));
+    implications.addItem(item.lhs(), rhs);
+    return rhs;
   }
 
   public void recordDistinctCount(ColumnSet lhs, long distinctCount, boolean exact) {

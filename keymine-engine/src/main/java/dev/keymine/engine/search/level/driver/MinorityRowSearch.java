@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * Finds all violations of a rule in a few groups of rows, however large those are. Each shard
  * holder compares its own rows with their minority rows.
  */
-final class MinorityRowSearch {
+public final class MinorityRowSearch {
   private static final int MAX_MINORITY_ROW_COUNT = 1024;
   private static final int MAX_PAIRS_PER_TABLE_ROW = 4;
   private static final int MAX_ROUTE_RHS_COUNT = 3;
@@ -80,7 +80,7 @@ final class MinorityRowSearch {
   }
 
   /** Returns whether {@code lhs -> rhsBit} is decided, or else has too many violations. */
-  static boolean decideRule(
+  public static boolean decideRule(
       JobContext job,
       EncodedTable table,
       StageRunner stages,

@@ -6,6 +6,7 @@ import dev.keymine.engine.search.region.round.RegionRounds;
 import dev.keymine.engine.search.region.round.SetCollector;
 import dev.keymine.engine.search.state.RegionTask;
 import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.engine.search.state.ShuffleSlots;
 import dev.keymine.engine.search.state.StreamFactory;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
@@ -14,9 +15,11 @@ import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.lattice.ColumnSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Completes the negative cover for regions of the lattice, on whole rows. */
 public final class RegionSearch {
@@ -62,6 +65,39 @@ public final class RegionSearch {
     // A region without branches leaves no split.
     RegionTask task = new RegionTask(region, lhs, List.of());
     var _ = wide.searchTask(task, /* balanced= */ true, new TaskProgress(task, _ -> {}));
+  }
+
+  /** Finishes {@code tasks}, several at once, and then what they leave for heavy values. */
+  public void searchTasks(List<RegionTask> tasks) {
+    List<RegionTask> open = tasks;
+    for (int depth = 0; !open.isEmpty(); depth++) {
+      boolean balanced = depth == 0;
+      open =
+          ShuffleSlots.mapConcurrently(
+                  open,
+                  shuffler.countConcurrentShuffles(),
+                  task ->
+                      takeTasks(wide.searchTask(task, balanced, new TaskProgress(task, _ -> {}))))
+              .stream()
+              .flatMap(List::stream)
+              .toList();
+    }
+  }
+
+  /**
+   * Returns what {@code task} costs, in shuffles of all rows, if the rows of a heavy value are
+   * shuffled again for each of {@code branchCount} branches.
+   */
+  public double estimateShuffleCount(RegionTask task, int branchCount) {
+    return wide.estimateShuffleCount(task, branchCount);
+  }
+
+  private static List<RegionTask> takeTasks(@Nullable RegionSplit split) {
+    List<RegionTask> tasks = new ArrayList<>();
+    while (split != null && split.countTasks() > 0) {
+      tasks.add(split.takeTask());
+    }
+    return tasks;
   }
 
   /**

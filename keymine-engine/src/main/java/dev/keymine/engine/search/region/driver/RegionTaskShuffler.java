@@ -88,6 +88,18 @@ final class RegionTaskShuffler {
     return searchTask(task, balanced, progress, /* refinementCount= */ 0);
   }
 
+  /** See {@link RegionSearch#estimateShuffleCount}. */
+  double estimateShuffleCount(RegionTask task, int branchCount) {
+    Plan plan = planShuffle(task, /* scope= */ null, /* tuples= */ null, /* balanced= */ true);
+    double[] bucketBytes = plan.shuffle.bucketBytes();
+    double bytes = 0;
+    for (int i = 0; i < bucketBytes.length; i++) {
+      boolean heavy = plan.heavyBuckets != null && plan.heavyBuckets.selectedBuckets()[i];
+      bytes += bucketBytes[i] * (heavy ? branchCount : 1);
+    }
+    return bytes / plan.shuffle.streams().getFirst().layout().getPlannedBytes() / session.rowCount;
+  }
+
   /** {@code refinementCount} is the number of the task's filters that are on its own route. */
   private @Nullable RegionSplit searchTask(
       RegionTask task, boolean balanced, TaskProgress progress, int refinementCount) {

@@ -298,6 +298,7 @@ public final class RegionRounds implements AutoCloseable {
         regionTask.route(),
         input.sentColumns,
         state.space.closures(),
+        state.getImplications(),
         new long[input.sentColumns.words().length][0],
         state.cover.getRhs(),
         state.getWitnessBudget(input.reducerCount, repeatCount.get()),

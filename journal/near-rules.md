@@ -1,0 +1,48 @@
+# Nearly true rules, and proxies
+
+## Problem
+
+A search for keys alone needs 2 to 40 times fewer operations than one for dependencies, so a few right-hand sides keep most nodes open. They belong to rules that few pairs violate. One bad row
+breaks `store_region -> store_country`, and two employees with the same `employee_since` break `employee_since -> employee_id`. The tail of a plan takes the unselective left side early.
+The right-hand side is then open for the tail with any further column, and all of those become branches.
+
+The bounded pass already decided some of these rules, but no plan used them.
+
+## Design
+
+A *decided* item has all its violations in the cover. That fact was already saved with a job's progress, kept across a baseline, and dropped with the sets of deeper levels. So plans now read the
+decided and verified items (`Implications`), and the step before the pivots only adds some. Nothing new is stored.
+
+| Rule | How it is decided | Cost |
+|---|---|---|
+| No sampled pair violates it | A narrow check, and the minority rows | Three scans |
+| Any other | A narrow check finds the conflicting values, and a region searches only their rows | Their share of a shuffle; times the branches if a value is heavy |
+| Its region would cost over a tenth of the pivots' shuffles | It is not. Screens test it as one of [their rules](bit-sliced-screens.md) | The check |
+
+A prototype searched all rows for each rule, on one reducer for a heavy value. At 4 billion rows every value of an unselective column is heavy, so one rule would cost as many shuffles as all pivots.
+
+**Proxies.** `part_id`, `part_assembly` and `part_family` have 5.7, 5.2 and 3.9 bits, and were three branches, each of which split all rows. The last has the pairs of the others, and in its region they add
+under 2 bits, which fit the tail.
+
+## Measurements
+
+Operations a row, on 1 million rows in one process. The cover had the same size in every run. Four jobs shared four cores, so the CPU seconds in brackets, which include the encoding, vary by about 15%.
+
+| Seed | Neither | Rules | Rules and proxies |
+|---|---|---|---|
+| 9101 | 974 (82) | 917 (74) | 868 (71) |
+| 9102 | 1,513 (96) | 601 (61) | 576 (62) |
+| 9103 | 2,830 (137) | 847 (72) | 772 (68) |
+| 9104 | 2,092 (141) | 1,070 (95) | 980 (89) |
+
+Three replayed pivots of seed 73019, with its final cover:
+
+| | Neither | Five rules | And proxies | And five composite rules |
+|---|---|---|---|---|
+| Operations a row | 1,295 | 720 | 520 | 500 |
+
+- **Composite rules gain 4%**, since the screens test them in four instructions. So none is decided for the plans' sake, and only those that other steps have decided or verified are used. We had built a
+  finder for rules of up to three columns (c23b5220), which the real rules were to share. They need another sample and skip NULLs, and the plans need accidental rules too, so it was removed.
+- **The distance of a proxy**, with the earlier screens: 3,583 operations without, and 3,324, 2,969 and 2,867 within 0.6, 1.5 and 3 bits. We took 2, since a pivot's proxy also has larger groups.
+- **Weaker rules**, whose pairs differ only 2 to 7 times less often than any, gave another 1.26 times with the earlier screens. Their regions would have nearly all rows. Not built.
+- On five pivots of seed 73025, whose columns are independent, rules changed nothing, and proxies saved 11%.
