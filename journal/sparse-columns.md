@@ -29,3 +29,7 @@ Taking the partners from an excluded column instead would remove only 5% more th
 
 That table is still the slowest of its kind. Its groups have 5 to 15 branches on which most pairs agree, since they are NULL, so splitting does not pay and each partner is compared with its whole group.
 Not tried: one bit for a column that is unique or NULL, which would shorten its records from 7 words to 4.
+
+## What is left
+
+`--max-error` on a million such rows had not finished level 3 after 30 s. `RowPartition.refineGroups` had 24% of the samples and the listing of minority rows 23%. The local steps then read their rows 1.7 times, which one step of all rows has since replaced.
