@@ -50,7 +50,7 @@ final class SegmentCopier {
   private final long roundIntervalNanos;
   private final Map<CopyPlanner.Route, RouteBackoff> backoffs = new ConcurrentHashMap<>();
   private final Map<String, Long> reportedCounts = new HashMap<>();
-  private Map<String, Long> slowRowCounts = Map.of();
+  private Set<String> slowIds = Set.of();
 
   /** The workers that may receive copies, as of the latest round. */
   private volatile Set<String> targetIds = Set.of();
@@ -169,9 +169,9 @@ final class SegmentCopier {
                 Collectors.toMap(
                     id -> id,
                     id -> placement.countRows(splitIdsByWorker.getOrDefault(id, new int[0]))));
-    if (!rowCounts.equals(slowRowCounts)) {
+    if (!rowCounts.keySet().equals(slowIds)) {
       job.log.logMessage("has slow senders with these row counts: " + rowCounts);
-      slowRowCounts = rowCounts;
+      slowIds = rowCounts.keySet();
     }
   }
 
