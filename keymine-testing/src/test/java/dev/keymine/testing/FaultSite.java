@@ -1,7 +1,6 @@
 package dev.keymine.testing;
 
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
@@ -23,7 +22,7 @@ interface FaultSite {
   }
 
   default Duration getCopyDelay() {
-    return EngineConfig.DEFAULT_COPY_DELAY;
+    return FaultyCluster.COPY_DELAY;
   }
 
   /** Returns the job's table, in which the same row breaks the same items. */

@@ -48,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Workers in this process that can crash and restart, on a {@link FaultyNetwork}. */
 final class FaultyCluster implements AutoCloseable {
+  /** Exceeds a test job on a loaded machine, so that no copy hides the loss of a shard. */
+  static final Duration COPY_DELAY = Duration.ofMinutes(1);
+
   static final String DRIVER_ID = getWorkerId(0);
 
   final FaultyNetwork network = new FaultyNetwork();
@@ -77,7 +80,7 @@ final class FaultyCluster implements AutoCloseable {
 
   FaultyCluster(
       Path directory, int workerCount, Resources resources, Routing routing, int hashBits) {
-    this(directory, workerCount, resources, routing, hashBits, EngineConfig.DEFAULT_COPY_DELAY);
+    this(directory, workerCount, resources, routing, hashBits, COPY_DELAY);
   }
 
   FaultyCluster(

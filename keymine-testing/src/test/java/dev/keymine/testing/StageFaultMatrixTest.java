@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.spi.Snapshot;
@@ -126,7 +125,7 @@ class StageFaultMatrixTest {
 
     @Override
     public Duration getCopyDelay() {
-      return workload == Workload.LONG_JOB ? Duration.ZERO : EngineConfig.DEFAULT_COPY_DELAY;
+      return workload == Workload.LONG_JOB ? Duration.ZERO : FaultyCluster.COPY_DELAY;
     }
 
     /** Adds columns, which give more items. For heavy values, a fifth of each column is zero. */
