@@ -54,3 +54,25 @@ A new worker receives segments of the busiest senders until it stores the mean s
 
 A worker shares the coordinator's metrics code, but uses the JDK's HTTP server instead of Jetty, and loads the Prometheus classes at the first scrape, since a thousand workers of 36 MB run on one machine.
 Jetty was not measured there. The default port is any free one, so that workers on one host do not collide.
+
+## Measurements
+
+[Performance](../docs/performance.md#lost-slow-and-replaced-workers) has the runs with the pull exchange, from before a pivot could resume from its buckets. The copies took 152 B a row of disk, beside 77 B of codes.
+Their cost in time was not measured alone: with 400,000 rows they end within 5 s, which is below the noise of that machine. Nothing was measured at full size or with a slow link.
+
+Earlier single runs of the same table, with pushed waves:
+
+| Workers | No faults | Every worker replaced after SIGTERM | Two lost at once |
+|---|---|---|---|
+| 6 | 61 s | 82 s, with six moves of the driver | 73 s |
+| 16, at speeds from 0.5 to 1 | 97 s | 199 s, with two moves, and beside a compilation on the same cores | Not run |
+
+Replacing all 16 cost 55 s. The log shows two causes, which were not separated. Each new worker compiles its code on the shared cores, and is taken for slow meanwhile. And most departures still
+cause a retry: a worker exits after 0.5 s without a task, while open stages still pull from it, so its rows are packed again from their copies. Waiting for those stages was not built, since a long job's
+stages can outlast the grace period.
+
+## What remains
+
+- A check, listing or join reads files, and cannot release a worker. It only delays that worker's exit.
+- Only the workers that had a shared directory when its snapshot was created can encode its files. The snapshot does not record which workers lacked it, so it cannot tell those from new ones.
+- [H38](bug-h38-read-error-drops-copy.md), [H42](bug-h42-hung-read-retry.md) and [X47](bug-x47-failed-worker-disk.md) were read again and not changed. H38 now needs three bad copies instead of two.
