@@ -168,7 +168,8 @@ class RewrittenFilesTest {
                 Arrays.stream(send.shardIndexes()).map(id -> ~id).toArray(),
                 send.streams(),
                 send.rangeByBucket(),
-                send.rangeCount());
+                send.rangeCount(),
+                send.rowLayout());
         return network.deliverMessage(
             new FaultyNetwork.Message(
                 message.sourceId(),

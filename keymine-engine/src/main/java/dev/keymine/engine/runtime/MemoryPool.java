@@ -104,7 +104,16 @@ public final class MemoryPool implements Memory {
   /** Reserves {@code bytes}, reclaiming caches if needed, or throws {@code MEMORY_EXHAUSTED}. */
   @Override
   public void reserve(long bytes) {
-    Iterator<LongConsumer> remaining = reclaimers.iterator();
+    reserveFrom(reclaimers, bytes);
+  }
+
+  /** As {@link #reserve}, but reclaims only the caches that were registered before {@code own}. */
+  public void reserveBefore(LongConsumer own, long bytes) {
+    reserveFrom(List.copyOf(reclaimers).subList(0, reclaimers.indexOf(own)), bytes);
+  }
+
+  private void reserveFrom(List<LongConsumer> caches, long bytes) {
+    Iterator<LongConsumer> remaining = caches.iterator();
     while (bytes != 0 && !tryReserveWithin(bytes, limitBytes)) {
       if (!remaining.hasNext()) {
         throw new KeymineException(

@@ -24,6 +24,9 @@ final class ReducerPool {
   /** A stage with a smaller share of the holders' memory for outputs waits for no other one. */
   private static final double MIN_LIMITED_SHARE = 0.02;
 
+  /** Two stages share a worker, and a third takes over from them. */
+  private static final int WARM_STAGE_COUNT = 3;
+
   private static final long POLL_MILLIS = 50;
 
   @GuardedBy("this")
@@ -93,6 +96,13 @@ final class ReducerPool {
   /** Starts every task that a worker can take now, and then backups on the idle workers. */
   synchronized void dispatchTasks() {
     Set<Reducer> heldReducers = new HashSet<>();
+    // The next stage's slow start must be over when the running ones end.
+    int activeCount = 0;
+    for (StagePass<?> pass : passes) {
+      if (pass.hasWaitingTasks() && activeCount++ < WARM_STAGE_COUNT && pass.isWarmingUp()) {
+        pass.startTasks(heldReducers);
+      }
+    }
     for (StagePass<?> pass : passes) {
       pass.startTasks(heldReducers);
     }

@@ -1,5 +1,6 @@
 package dev.keymine.engine.shuffle.driver;
 
+import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.shuffle.protocol.RetainRows;
@@ -9,6 +10,7 @@ import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.rpc.Request;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Sizes and runs the shuffles of one job, several of which may run at once. Thread-safe. */
 public final class Shuffler {
@@ -46,6 +49,9 @@ public final class Shuffler {
 
   /** The most record bytes of one task, so that its largest group fits one array. */
   private static final double MAX_CAPACITY_BYTES = 4e9;
+
+  /** A copy of the rows pays for a shuffle with this share of their bits, and of their number. */
+  private static final double MIN_COPIED_SHARE = 0.25;
 
   private static final int BUCKETS_PER_TASK = 32;
   private static final int MAX_BUCKET_COUNT = 1 << 16;
@@ -88,6 +94,8 @@ public final class Shuffler {
 
   private final AtomicInteger minReducerCount = new AtomicInteger(1);
   private volatile boolean reducesLocally;
+  private volatile @Nullable RecordLayout rowLayout;
+  private volatile boolean hasRowCopies;
 
   /** {@code saveProgress} runs before each wave of {@link #runWaves}. */
   public Shuffler(ClusterSession session, Runnable saveProgress) {
@@ -217,6 +225,14 @@ public final class Shuffler {
         _ -> {});
   }
 
+  /**
+   * Announces many shuffles whose records are projections of {@code layout}, so that the holders
+   * keep their rows in it.
+   */
+  public void keepRows(RecordLayout layout) {
+    rowLayout = layout;
+  }
+
   /** Returns a stage for several passes, which the caller must close. */
   public Stage openStage(ShufflePlan plan) {
     session.statistics.countShuffle();
@@ -224,7 +240,8 @@ public final class Shuffler {
         session,
         this,
         pool,
-        new TaskSizing(plan, session.placement.getSplitsByWorker().size(), computeMaxTaskBytes()));
+        new TaskSizing(plan, session.placement.getSplitsByWorker().size(), computeMaxTaskBytes()),
+        chooseRowLayout(plan));
   }
 
   /** Runs one narrow shuffle, with at most {@code maxOpenCount} waves at once. */
@@ -234,6 +251,23 @@ public final class Shuffler {
     new WaveScheduler<>(
             session, plan, starter, getWaveCapacityBytes(), canOverlapWaves() ? maxOpenCount : 1)
         .runWaves(isFinished, saveProgress);
+  }
+
+  /** Returns null if the holders are to pack the records of {@code plan} from their columns. */
+  private @Nullable RecordLayout chooseRowLayout(ShufflePlan plan) {
+    RecordLayout rows = rowLayout;
+    RecordLayout records = plan.streams().getFirst().layout();
+    if (rows == null
+        || plan.bucketBytes().length == 1
+        || Arrays.stream(records.columnIndexes()).anyMatch(column -> column < 0)
+        || records.getByteCount() < MIN_COPIED_SHARE * rows.getByteCount()
+        || (double) session.placement.getMaxRowCount() * (rows.getWordCount() + 1) * Long.BYTES
+            > session.workers.getMinMemoryBudget().getBytes(Use.STAGE_OUTPUTS)) {
+      return null;
+    }
+    hasRowCopies |=
+        plan.sumBytes() >= MIN_COPIED_SHARE * session.rowCount * records.getPlannedBytes();
+    return hasRowCopies ? rows : null;
   }
 
   /** Tasks are cut for the median worker, and a smaller one takes a part of a task. */

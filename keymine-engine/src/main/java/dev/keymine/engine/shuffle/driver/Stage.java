@@ -5,6 +5,7 @@ import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
 import dev.keymine.engine.shuffle.protocol.ReleaseLease;
+import dev.keymine.kernel.record.RecordLayout;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,22 +22,38 @@ public final class Stage implements AutoCloseable {
   final TaskSizing sizing;
   private final ShufflePlan plan;
   private final TaskSizing.Ranges ranges;
+  private final @Nullable RecordLayout rowLayout;
 
   /** The share of the holders' memory that this stage was admitted with, until it is released. */
   private double admittedShare;
 
   private volatile JobLeases.@Nullable Lease lease;
 
-  /** Waits until the holders have room for the outputs. */
-  Stage(ClusterSession session, Shuffler shuffler, ReducerPool pool, TaskSizing sizing) {
+  /**
+   * Waits until the holders have room for the outputs. {@code rowLayout} is as in {@code PackRows}.
+   */
+  Stage(
+      ClusterSession session,
+      Shuffler shuffler,
+      ReducerPool pool,
+      TaskSizing sizing,
+      @Nullable RecordLayout rowLayout) {
     this.session = session;
     this.shuffler = shuffler;
     this.pool = pool;
     this.sizing = sizing;
+    this.rowLayout = rowLayout;
     plan = sizing.plan();
     ranges = sizing.groupBuckets();
+    double storedShare =
+        rowLayout == null
+            ? 1
+            : Integer.BYTES / plan.streams().getFirst().layout().getPlannedBytes();
     double holderBytes =
-        plan.sumBytes() * session.placement.getMaxRowCount() / Math.max(1, session.rowCount);
+        storedShare
+            * plan.sumBytes()
+            * session.placement.getMaxRowCount()
+            / Math.max(1, session.rowCount);
     double share = holderBytes / session.workers.getMinMemoryBudget().getBytes(Use.STAGE_OUTPUTS);
     pool.admitStage(share);
     admittedShare = share;
@@ -78,7 +95,8 @@ public final class Stage implements AutoCloseable {
         lease != null ? lease : session.leases.openLease(id -> new ReleaseLease(session.tag, id));
     lease = current;
     return session.statistics.measureTime(
-        "pack_microseconds", () -> StageOutputs.packOutputs(session, plan, ranges, current));
+        "pack_microseconds",
+        () -> StageOutputs.packOutputs(session, plan, ranges, rowLayout, current));
   }
 
   /** Returns whether holders may have outputs. Thread-safe. */

@@ -7,10 +7,12 @@ import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.engine.shuffle.protocol.LoadTask;
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.kernel.record.RecordLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Outputs that together have every row of a stage once, and the sums of their receipts. A task
@@ -48,7 +50,12 @@ final class StageOutputs {
 
   /** Makes the present holders pack their rows under {@code lease}, unless they have done so. */
   static StageOutputs packOutputs(
-      ClusterSession session, ShufflePlan plan, TaskSizing.Ranges ranges, JobLeases.Lease lease) {
+      ClusterSession session,
+      ShufflePlan plan,
+      TaskSizing.Ranges ranges,
+      @Nullable RecordLayout rowLayout,
+      JobLeases.Lease lease) {
+    session.statistics.addCount("row_copy_stages", rowLayout == null ? 0 : 1);
     StageOutputs result = new StageOutputs(session, plan, lease.id, ranges);
     BiFunction<String, int[], HolderReceipt> pack =
         (holderId, splitIds) -> {
@@ -62,7 +69,8 @@ final class StageOutputs {
                   splitIds,
                   plan.streams(),
                   ranges.rangeByBucket(),
-                  ranges.count());
+                  ranges.count(),
+                  rowLayout);
           return new HolderReceipt(
               holderId, session.client.call(holderId, plan.wrapRequest().apply(request)));
         };

@@ -189,6 +189,15 @@ final class StagePass<R> {
     }
   }
 
+  boolean hasWaitingTasks() {
+    return queue != null && queue.hasWaitingTasks();
+  }
+
+  /** Returns whether this pass could not yet keep its reducers busy by itself. */
+  boolean isWarmingUp() {
+    return queue != null && queue.isWarmingUp(stage.getReducerCount());
+  }
+
   /** Races each overdue task once, on a worker that has nothing else to do. */
   void startBackups() {
     if (queue == null || queue.countTasks() == 1 || failure != null || needsBackup) {

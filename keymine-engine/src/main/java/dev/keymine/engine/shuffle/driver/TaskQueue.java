@@ -104,6 +104,11 @@ final class TaskQueue {
     waitingTasks.addFirst(task);
   }
 
+  /** Returns whether a slow start allows fewer than {@code taskCount} tasks at once. */
+  boolean isWarmingUp(int taskCount) {
+    return startsSlowly && WINDOW_FACTOR * finishedBytes < taskCount * taskBytes;
+  }
+
   int countTasks() {
     return waitingTasks.size() + startedCount + finishedCount;
   }

@@ -4,9 +4,11 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.ScanReceipt;
+import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.rpc.Request;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a holder pack the records of its splits for one stage, sorted by range. It keeps this
@@ -14,6 +16,7 @@ import java.util.List;
  *
  * @param openIds see {@link ReleaseLease}
  * @param rangeByBucket below {@code rangeCount}, or -1 for a bucket that the stage omits
+ * @param rowLayout if present, the holder may keep its rows in this layout, for later stages too
  */
 public record PackRows(
     JobTag tag,
@@ -23,12 +26,21 @@ public record PackRows(
     int[] shardIndexes,
     List<StreamPlan> streams,
     short[] rangeByBucket,
-    int rangeCount)
+    int rangeCount,
+    @Nullable RecordLayout rowLayout)
     implements Request<PackRows.Receipt> {
 
   public PackRows withStreams(List<StreamPlan> newStreams) {
     return new PackRows(
-        tag, stageId, openIds, encodingId, shardIndexes, newStreams, rangeByBucket, rangeCount);
+        tag,
+        stageId,
+        openIds,
+        encodingId,
+        shardIndexes,
+        newStreams,
+        rangeByBucket,
+        rangeCount,
+        rowLayout);
   }
 
   /** Describes one output, which never changes. {@code outputId} is random. */

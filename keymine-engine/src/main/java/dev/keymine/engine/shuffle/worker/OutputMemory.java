@@ -4,25 +4,31 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.MemoryBudget;
 import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.runtime.MemoryPool;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
- * The memory of all stage outputs of one worker. An output that does not fit is on disk, and any
- * reservation that the pool would refuse moves outputs there first. Thread-safe.
+ * The memory of all stage outputs and row copies of one worker. An output that does not fit is on
+ * disk, and any reservation that the pool would refuse moves outputs there first. Thread-safe.
  */
 final class OutputMemory {
   private final MemoryPool pool;
   private final long limitBytes;
+  private final LongConsumer reclaimer = this::reclaimMemory;
   private final AtomicLong residentBytes = new AtomicLong();
 
   /** The oldest first. */
   private final ConcurrentLinkedDeque<StageOutput> outputs = new ConcurrentLinkedDeque<>();
 
+  private final Set<RowCopyCache> caches = ConcurrentHashMap.newKeySet();
+
   OutputMemory(MemoryPool pool) {
     this.pool = pool;
     limitBytes = MemoryBudget.of(pool).getBytes(Use.STAGE_OUTPUTS);
-    pool.addReclaimer(this::spillOutputs);
+    pool.addReclaimer(reclaimer);
   }
 
   void addOutput(StageOutput output) {
@@ -33,11 +39,19 @@ final class OutputMemory {
     outputs.remove(output);
   }
 
-  /** Reserves {@code bytes} if the limit and the pool allow. The caller must hold no lock. */
+  void addCache(RowCopyCache cache) {
+    caches.add(cache);
+  }
+
+  void removeCache(RowCopyCache cache) {
+    caches.remove(cache);
+  }
+
+  /** Reserves {@code bytes} if the limit and the pool allow, without displacing other outputs. */
   boolean tryReserve(long bytes) {
     if (residentBytes.addAndGet(bytes) <= limitBytes) {
       try {
-        pool.reserve(bytes);
+        pool.reserveBefore(reclaimer, bytes);
         return true;
       } catch (KeymineException e) {
         residentBytes.addAndGet(-bytes);
@@ -53,8 +67,27 @@ final class OutputMemory {
     pool.release(bytes);
   }
 
-  /** The newest outputs go first, since the oldest stage is being read. */
-  private void spillOutputs(long bytes) {
+  /** A copy that is being read goes last, since its stages must then pack their rows again. */
+  private void reclaimMemory(long bytes) {
+    var _ =
+        evictCopies(
+            spillOutputs(evictCopies(bytes, /* closesReaders= */ false)),
+            /* closesReaders= */ true);
+  }
+
+  /** Returns the bytes that are still missing. */
+  private long evictCopies(long bytes, boolean closesReaders) {
+    long missingBytes = bytes;
+    for (RowCopyCache cache : caches) {
+      missingBytes -= missingBytes > 0 ? cache.evictCopies(_ -> true, closesReaders) : 0;
+    }
+    return missingBytes;
+  }
+
+  /**
+   * The newest outputs go first, since the oldest stage is being read. Returns the missing bytes.
+   */
+  private long spillOutputs(long bytes) {
     long missingBytes = bytes;
     try {
       for (StageOutput output : outputs.reversed()) {
@@ -65,5 +98,6 @@ final class OutputMemory {
       System.getLogger(OutputMemory.class.getName())
           .log(System.Logger.Level.DEBUG, "Cannot spill a stage output: " + e.getMessage());
     }
+    return missingBytes;
   }
 }

@@ -11,6 +11,7 @@ import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.FrequentTuples;
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.record.ShuffleKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,6 +53,10 @@ final class RowPacker {
 
   private final class StreamState {
     final StreamPlan plan;
+
+    /** That of the plan, or of references. */
+    RecordLayout storedLayout;
+
     final @Nullable ConflictFilter conflictFilter;
     final AtomicIntegerArray keptCountsByTuple;
     final AtomicInteger nextChunkIndex = new AtomicInteger();
@@ -59,6 +64,7 @@ final class RowPacker {
 
     StreamState(StreamPlan plan) {
       this.plan = plan;
+      storedLayout = plan.layout();
       conflictFilter = plan.conflicts() == null ? null : new ConflictFilter(plan.conflicts());
       keptCountsByTuple =
           plan.frequentTuples() == null
@@ -94,12 +100,35 @@ final class RowPacker {
     hasAllBuckets = allBuckets;
   }
 
+  /** Makes the streams that are projections of the request's row layout refer to {@code copies}. */
+  RowPacker referToRows(RowCopyCache copies) {
+    RecordLayout rowLayout = request.rowLayout();
+    for (int i = 0;
+        i < streams.size()
+            && rowLayout != null
+            && chunks.size() <= RecordProjection.MAX_CHUNK_COUNT;
+        i++) {
+      StreamState stream = streams.get(i);
+      long[] masks = RecordProjection.findMasks(rowLayout, stream.plan.layout());
+      long[][] rows =
+          masks == null
+              ? null
+              : copies.copyRows(request.encodingId(), rowLayout, chunks, output, compute);
+      if (masks != null && rows != null) {
+        output.setProjection(
+            i, new RecordProjection(rows, masks, stream.plan.layout().getByteCount()));
+        stream.storedLayout = RecordProjection.REFERENCE_LAYOUT;
+      }
+    }
+    return this;
+  }
+
   /** Fills the output, and returns the receipt of each stream. */
   List<PackRows.StreamReceipt> packRows() {
     long rowCount = Chunk.countRows(chunks);
     long totalBytes = 0;
     for (StreamState stream : streams) {
-      totalBytes += rowCount * stream.plan.layout().getWordCount() * Long.BYTES;
+      totalBytes += rowCount * stream.storedLayout.getWordCount() * Long.BYTES;
     }
     long threadBytes = RUN_COPY_COUNT * Math.min(runBytes, totalBytes);
     int threadCount = countThreads(threadBytes + chunkBufferBytes);
@@ -117,7 +146,7 @@ final class RowPacker {
     for (StreamState stream : streams) {
       // From the stored runs, so that the receipt adds up to the rows only if none is lost.
       long[] counts = output.countBytes(receipts.size(), request.rangeCount());
-      Arrays.setAll(counts, range -> counts[range] / stream.plan.layout().getByteCount());
+      Arrays.setAll(counts, range -> counts[range] / stream.storedLayout.getByteCount());
       receipts.add(
           new PackRows.StreamReceipt(
               counts,
@@ -159,7 +188,7 @@ final class RowPacker {
       int streamIndex =
           (i + threadIndex * streams.size() / compute.getThreadCount()) % streams.size();
       StreamState stream = streams.get(streamIndex);
-      RecordBuffer buffer = new RecordBuffer(stream.plan.layout(), request.rangeCount());
+      RecordBuffer buffer = new RecordBuffer(stream.storedLayout, request.rangeCount());
       while (stream.hasChunks() || buffer.getSizeBytes() > 0) {
         compute
             .call(() -> packRun(stream, selection, buffer))
@@ -172,7 +201,11 @@ final class RowPacker {
   private Optional<SortedRun> packRun(
       StreamState stream, RowSelection selection, RecordBuffer buffer) {
     int scannedRowCount = 0;
-    while (buffer.getSizeBytes() < runBytes) {
+    // By the size of the records, since the records of a run may have to fit one page.
+    while (buffer.getSizeBytes()
+            / stream.storedLayout.getByteCount()
+            * stream.plan.layout().getByteCount()
+        < runBytes) {
       if (scannedRowCount >= MAX_TASK_ROW_COUNT) {
         return Optional.empty();
       }
@@ -181,7 +214,8 @@ final class RowPacker {
         break;
       }
       Chunk chunk = chunks.get(chunkIndex);
-      selectRows(stream, chunk, selection);
+      selection.selectAll(chunk, chunkIndex);
+      selectRows(stream, selection);
       int recordCount = buffer.append(selection, stream.plan.key(), request.rangeByBucket());
       stream.skippedRowCount.addAndGet(chunk.getRowCount() - recordCount);
       scannedRowCount += chunk.getRowCount();
@@ -189,8 +223,7 @@ final class RowPacker {
     return buffer.getSizeBytes() == 0 ? Optional.empty() : Optional.of(buffer.flush());
   }
 
-  private void selectRows(StreamState stream, Chunk chunk, RowSelection selection) {
-    selection.selectAll(chunk);
+  private void selectRows(StreamState stream, RowSelection selection) {
     for (BucketFilter filter : stream.plan.scope()) {
       selection.apply(filter);
     }

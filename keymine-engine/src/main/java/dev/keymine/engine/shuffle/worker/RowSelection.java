@@ -10,6 +10,9 @@ import java.util.function.LongPredicate;
 
 /** The rows of one chunk that have passed the filters so far, with their keys. Reusable. */
 public final class RowSelection implements CodeSource {
+  /** As a field of a record: the reference to its row; see {@link RecordProjection}. */
+  static final int REFERENCE_COLUMN = -4;
+
   /** The size of all arrays, for each row of the largest chunk. */
   static final int BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES + 1;
 
@@ -20,6 +23,7 @@ public final class RowSelection implements CodeSource {
   private final long[] codes;
   private final boolean[] dropped;
   private Chunk chunk;
+  private int chunkNumber;
   private int rowCount;
 
   /** Creates a selection with room for any of the non-empty list of {@code chunks}. */
@@ -35,6 +39,12 @@ public final class RowSelection implements CodeSource {
     chunk = chunks.getFirst();
   }
 
+  /** {@code number} is the chunk's part of a reference. */
+  void selectAll(Chunk nextChunk, int number) {
+    chunkNumber = number;
+    selectAll(nextChunk);
+  }
+
   public void selectAll(Chunk nextChunk) {
     chunk = nextChunk;
     rowCount = nextChunk.getRowCount();
@@ -47,7 +57,11 @@ public final class RowSelection implements CodeSource {
 
   @Override
   public long[] readColumn(int columnIndex) {
-    if (hasAllRows()) {
+    if (columnIndex == REFERENCE_COLUMN) {
+      for (int i = 0; i < rowCount; i++) {
+        codes[i] = (long) chunkNumber << RecordProjection.ROW_INDEX_BITS | getRowIndex(i);
+      }
+    } else if (hasAllRows()) {
       chunk.shard().readCodes(chunk.chunkIndex(), columnIndex, codes);
     } else if (rowCount > 0) {
       chunk.shard().gatherCodes(chunk.chunkIndex(), columnIndex, rowIndexes, rowCount, codes);

@@ -73,8 +73,18 @@ public final class ShuffleOperators {
   }
 
   private PackRows.Receipt packRows(PackRows request) {
-    return packChunks(
-        request, listChunks(request.tag(), request.encodingId(), request.shardIndexes()));
+    List<Chunk> chunks = listChunks(request.tag(), request.encodingId(), request.shardIndexes());
+    RowCopyCache copies =
+        context
+            .jobs()
+            .getOrCreate(
+                request.tag(),
+                RowCopyCache.class,
+                RowCopyCache.class,
+                () -> new RowCopyCache(outputMemory));
+    return openOutput(
+        request,
+        output -> new RowPacker(context, request, chunks, output).referToRows(copies).packRows());
   }
 
   private PullSlice.Page readPage(PullSlice request) {

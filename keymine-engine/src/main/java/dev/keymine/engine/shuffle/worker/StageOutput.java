@@ -8,6 +8,7 @@ import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.rpc.ByteSlice;
 import dev.keymine.storage.file.SharedDisk;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,10 @@ public final class StageOutput {
   private final Object fileLock = new Object();
 
   private volatile @Nullable ScratchFile file;
+
+  /** By the index of each stream whose runs have references in place of records. */
+  @GuardedBy("this")
+  private final Map<Integer, RecordProjection> projections = new HashMap<>();
 
   @GuardedBy("this")
   private final List<Run> runs = new ArrayList<>();
@@ -80,7 +85,13 @@ public final class StageOutput {
     throw createClosedFailure();
   }
 
-  /** Returns the bytes of a stream in each of {@code rangeCount} ranges. */
+  /** Declares that the runs of a stream have references, which {@code projection} resolves. */
+  synchronized void setProjection(int streamIndex, RecordProjection projection) {
+    checkOpen();
+    projections.put(streamIndex, projection);
+  }
+
+  /** Returns the stored bytes of a stream in each of {@code rangeCount} ranges. */
   public synchronized long[] countBytes(int streamIndex, int rangeCount) {
     checkOpen();
     long[] counts = new long[rangeCount];
@@ -95,23 +106,32 @@ public final class StageOutput {
   PullSlice.Page readPage(PullSlice request) {
     Map<Integer, List<Run>> runsByStream = new TreeMap<>();
     int nextRun = request.firstRun();
+    Map<Integer, RecordProjection> resolvers;
     synchronized (this) {
       checkOpen();
+      resolvers = Map.copyOf(projections);
       for (long bytes = 0; nextRun < runs.size() && bytes < pageBytes; nextRun++) {
         Run run = runs.get(nextRun);
         int runBytes = run.countBytes(request.startRange(), request.endRange());
         if (runBytes > 0) {
           runsByStream.computeIfAbsent(run.streamIndex, _ -> new ArrayList<>()).add(run);
-          bytes += runBytes;
+          RecordProjection projection = projections.get(run.streamIndex);
+          bytes +=
+              projection == null
+                  ? runBytes
+                  : (long) runBytes / RecordProjection.REFERENCE_BYTES * projection.recordBytes;
         }
       }
       nextRun = nextRun == runs.size() ? -1 : nextRun;
     }
     List<PullSlice.Block> blocks = new ArrayList<>();
-    runsByStream.forEach((streamIndex, streamRuns) ->
-        blocks.add(
-            new PullSlice.Block(
-                streamIndex, copyRanges(streamRuns, request.startRange(), request.endRange()))));
+    runsByStream.forEach((streamIndex, streamRuns) -> {
+      ByteSlice stored = copyRanges(streamRuns, request.startRange(), request.endRange());
+      RecordProjection projection = resolvers.get(streamIndex);
+      blocks.add(
+          new PullSlice.Block(
+              streamIndex, projection == null ? stored : projection.packRecords(stored)));
+    });
     return new PullSlice.Page(blocks, nextRun);
   }
 
@@ -135,6 +155,7 @@ public final class StageOutput {
       closed = true;
       runs.forEach(this::releaseData);
       runs.clear();
+      projections.clear();
     }
     closeFile();
   }

@@ -71,7 +71,8 @@ class RowPackerTest {
             new int[] {0},
             List.of(stream),
             new short[1],
-            1);
+            1,
+            /* rowLayout= */ null);
     ConstantShard shard = new ConstantShard();
 
     // The output's memory is apart, so that the pool's peak is that of the buffers.

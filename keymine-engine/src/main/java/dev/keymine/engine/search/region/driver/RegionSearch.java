@@ -50,6 +50,9 @@ public final class RegionSearch {
     collector = new SetCollector(session, state);
     streams = new StreamFactory(session, session.table, state.space);
     narrow = new FingerprintValidator(session, state, sample, shuffler, streams);
+    if (state.hasReducedColumns()) {
+      shuffler.keepRows(streams.createLayout(state.space.getRepeatingColumns()));
+    }
     wide = new RegionTaskShuffler(session, state, sample, shuffler, collector, narrow);
   }
 

@@ -1,0 +1,144 @@
+package dev.keymine.engine.shuffle.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.common.Hashes;
+import dev.keymine.common.SequentialCompute;
+import dev.keymine.engine.encoding.Chunk;
+import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.rpc.ByteSlice;
+import dev.keymine.storage.file.SharedDisk;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RowCopyCacheTest {
+  private static final int CHUNK_COUNT = 3;
+  private static final int CHUNK_ROW_COUNT = 100;
+  private static final long POOL_BYTES = 1 << 20;
+  private static final List<Chunk> CHUNKS = Chunk.listChunks(new int[] {0}, _ -> new HashedShard());
+
+  @TempDir Path directory;
+  private final MemoryPool pool = new MemoryPool(POOL_BYTES);
+  private final OutputMemory memory = new OutputMemory(pool);
+  private final RowCopyCache cache = new RowCopyCache(memory);
+
+  @Test
+  void projectsRowsAsTheColumnsWouldBePacked() {
+    for (int seed = 0; seed < 300; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int[] sourceBits = random.ints(random.nextInt(1, 30), 0, 57).toArray();
+      int[] columns =
+          IntStream.range(0, sourceBits.length).filter(_ -> random.nextInt(4) > 0).toArray();
+      RecordLayout source =
+          RecordLayout.create(0, IntStream.range(0, sourceBits.length).toArray(), sourceBits);
+      RecordLayout target =
+          RecordLayout.create(
+              0,
+              columns,
+              Arrays.stream(columns)
+                  .map(column ->
+                      random.nextBoolean()
+                          ? sourceBits[column]
+                          : random.nextInt(sourceBits[column] + 1))
+                  .toArray());
+      StageOutput reader = createOutput();
+      RecordProjection projection =
+          new RecordProjection(
+              Objects.requireNonNull(
+                  cache.copyRows(
+                      "encoding " + seed, source, CHUNKS, reader, new SequentialCompute())),
+              Objects.requireNonNull(RecordProjection.findMasks(source, target)),
+              target.getByteCount());
+
+      ByteSlice records = projection.packRecords(packChunks(RecordProjection.REFERENCE_LAYOUT));
+
+      ByteSlice expected = packChunks(target);
+      assertThat(Arrays.copyOf(records.data(), records.length()))
+          .as("seed %d", seed)
+          .isEqualTo(Arrays.copyOf(expected.data(), expected.length()));
+      reader.close();
+    }
+  }
+
+  @Test
+  void findsNoMasksForColumnsInAnotherOrder() {
+    RecordLayout source = RecordLayout.create(0, new int[] {0, 1}, new int[] {8, 8});
+
+    assertThat(
+            RecordProjection.findMasks(
+                source, RecordLayout.create(0, new int[] {1, 0}, new int[] {8, 8})))
+        .isNull();
+  }
+
+  @Test
+  void yieldsItsMemoryAndClosesItsReaders() {
+    RecordLayout layout = RecordLayout.create(0, new int[] {0}, new int[] {8});
+    StageOutput reader = createOutput();
+    assertThat(cache.copyRows("encoding", layout, CHUNKS, reader, new SequentialCompute()))
+        .isNotNull();
+
+    pool.reserve(POOL_BYTES);
+    pool.release(POOL_BYTES);
+
+    assertThat(reader.isClosed()).isTrue();
+    assertThat(pool.getReservedBytes()).isZero();
+    assertThat(cache.copyRows("encoding", layout, CHUNKS, createOutput(), new SequentialCompute()))
+        .as("a copy right after the eviction")
+        .isNull();
+  }
+
+  private StageOutput createOutput() {
+    return new StageOutput(memory, new SharedDisk(directory), 1);
+  }
+
+  private static ByteSlice packChunks(RecordLayout layout) {
+    RecordBuffer buffer = new RecordBuffer(layout, 1);
+    RowSelection selection = new RowSelection(CHUNKS);
+    for (int i = 0; i < CHUNK_COUNT; i++) {
+      selection.selectAll(CHUNKS.get(i), i);
+      buffer.append(selection, StreamPlan.BYTES.key(), new short[1]);
+    }
+    return new ByteSlice(
+        buffer.flush().data(), 0, CHUNK_COUNT * CHUNK_ROW_COUNT * layout.getByteCount());
+  }
+
+  private static final class HashedShard implements EncodedShard {
+    @Override
+    public int getChunkCount() {
+      return CHUNK_COUNT;
+    }
+
+    @Override
+    public int getRowCount(int chunkIndex) {
+      return CHUNK_ROW_COUNT;
+    }
+
+    @Override
+    public void readCodes(int chunkIndex, int columnIndex, long[] codes) {
+      gatherCodes(
+          chunkIndex,
+          columnIndex,
+          IntStream.range(0, CHUNK_ROW_COUNT).toArray(),
+          CHUNK_ROW_COUNT,
+          codes);
+    }
+
+    @Override
+    public void gatherCodes(
+        int chunkIndex, int columnIndex, int[] rowIndexes, int count, long[] codes) {
+      for (int i = 0; i < count; i++) {
+        codes[i] =
+            Hashes.mixBits((chunkIndex * 100L + columnIndex) * CHUNK_ROW_COUNT + rowIndexes[i] + 1);
+      }
+    }
+  }
+}
