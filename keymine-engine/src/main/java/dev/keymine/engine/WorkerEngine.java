@@ -158,7 +158,8 @@ public final class WorkerEngine implements AutoCloseable {
     context.jobs().admitJob(request.tag());
     long cpuNanos =
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
-    return new ReadUsage.Reply(PROCESS_ID, cpuNanos, context.memory().takePeakBytes());
+    return new ReadUsage.Reply(
+        PROCESS_ID, cpuNanos, context.config().threadCount(), context.memory().takePeakBytes());
   }
 
   private void renewLease(RenewLease request) {

@@ -175,12 +175,19 @@ public final class JobStatisticsCollector {
   public synchronized void startPhase(String name, Collection<ReadUsage.Reply> usages) {
     long cpuNanos = 0;
     long peakMemoryBytes = 0;
+    int threadCount = 0;
     for (ReadUsage.Reply usage : usages) {
       Long previous = cpuNanosByProcess.put(usage.processId(), usage.cpuNanos());
       cpuNanos += previous == null ? 0 : usage.cpuNanos() - previous;
+      threadCount += usage.threadCount();
       peakMemoryBytes = Math.max(peakMemoryBytes, usage.peakMemoryBytes());
     }
     long now = System.nanoTime();
+    if (phase.equals("search") && threadCount > 0) {
+      counters.put(
+          "search_busy_percent",
+          Math.round(100.0 * cpuNanos / threadCount / (now - phaseStartNanos)));
+    }
     if (!phase.isEmpty()) {
       phases.add(
           new JobStatistics.Phase(

@@ -9,7 +9,8 @@ public record ReadUsage(JobTag tag) implements Request<ReadUsage.Reply> {
    * The use of a worker's process.
    *
    * @param processId tells apart the workers that share a process
+   * @param threadCount its compute threads
    * @param peakMemoryBytes the highest reservation since the previous request
    */
-  public record Reply(long processId, long cpuNanos, long peakMemoryBytes) {}
+  public record Reply(long processId, long cpuNanos, int threadCount, long peakMemoryBytes) {}
 }

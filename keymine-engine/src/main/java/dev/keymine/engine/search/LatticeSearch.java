@@ -429,6 +429,7 @@ final class LatticeSearch implements AutoCloseable {
         "every unrefuted candidate holds");
     SearchState searchState = Objects.requireNonNull(state);
     searchState.compactCoverForEnumeration();
+    session.statistics.setCount("kept_sets", searchState.cover.countSets());
     results =
         progressLog.recordEnumeration(
             level,

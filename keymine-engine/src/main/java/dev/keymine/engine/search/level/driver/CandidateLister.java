@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,13 @@ final class CandidateLister {
 
   /** The sets that the cover had received at its last compaction here. */
   private long compactedSetCount;
+
+  /**
+   * The candidates of each part for {@link #listedVersion} of the cover. Many rounds add no set.
+   */
+  private final Map<Region, Candidates> candidatesByPart = new ConcurrentHashMap<>();
+
+  private long listedVersion = -1;
 
   CandidateLister(JobContext job, WorkerRegistry workers, SearchState state, int level) {
     this.job = job;
@@ -92,6 +100,10 @@ final class CandidateLister {
     if (!state.canUnpackCover()) {
       return null;
     }
+    if (listedVersion != state.cover.getVersion()) {
+      listedVersion = state.cover.getVersion();
+      candidatesByPart.clear();
+    }
     List<Region> parts =
         new Region(empty, state.getOpenRegion(level).allowed(), level).splitRegion();
     AtomicLong freeCount = new AtomicLong(limit);
@@ -108,10 +120,14 @@ final class CandidateLister {
     if (freeCount.get() < 0) {
       return List.of();
     }
-    Candidates found =
-        CandidateEnumerator.enumerateCandidates(state.cover, part, freeCount.get(), job.compute);
+    Candidates found = candidatesByPart.get(part);
+    if (found == null || found.overflowed()) {
+      found =
+          CandidateEnumerator.enumerateCandidates(state.cover, part, freeCount.get(), job.compute);
+      candidatesByPart.put(part, found);
+      job.statistics.addCount("enumerated_candidates", found.items().size());
+    }
     ItemBlock items = found.items();
-    job.statistics.addCount("enumerated_candidates", items.size());
     if (freeCount.addAndGet(found.overflowed() ? Integer.MIN_VALUE : -items.size()) < 0) {
       return List.of();
     }
