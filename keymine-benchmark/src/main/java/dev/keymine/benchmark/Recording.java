@@ -1,8 +1,16 @@
 package dev.keymine.benchmark;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import dev.keymine.common.SpillableBytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -29,7 +37,30 @@ record Recording(
 
   /** Getters such as {@code isEmpty} are written too, and ignored. */
   private static final ObjectMapper MAPPER =
-      CBORMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+      CBORMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .addModule(
+              new SimpleModule()
+                  .addSerializer(
+                      SpillableBytes.class,
+                      new JsonSerializer<>() {
+                        @Override
+                        public void serialize(
+                            SpillableBytes bytes, JsonGenerator output, SerializerProvider provider)
+                            throws IOException {
+                          output.writeBinary(bytes.readBytes());
+                        }
+                      })
+                  .addDeserializer(
+                      SpillableBytes.class,
+                      new JsonDeserializer<>() {
+                        @Override
+                        public SpillableBytes deserialize(
+                            JsonParser input, DeserializationContext context) throws IOException {
+                          return new SpillableBytes(input.getBinaryValue());
+                        }
+                      }))
+          .build();
 
   /** Reads the file {@code path}, or the recordings in that directory. */
   static List<Recording> readFiles(Path path) throws IOException {
