@@ -39,8 +39,8 @@ enum GroupMethod {
   /** For an input of a screen, a row and a tile. */
   private static final double INPUT_TILE_COST = 0.05;
 
-  /** For a pair that reaches its threshold. */
-  private static final double SCORE_PASS_COST = 1;
+  /** For a pair that reaches its threshold: it is listed, compared and looked up. */
+  private static final double SCORE_PASS_COST = 2.5;
 
   /** For one that the table passes too, which needs plans and lookups below the node. */
   private static final double PATTERN_PASS_COST = 5;

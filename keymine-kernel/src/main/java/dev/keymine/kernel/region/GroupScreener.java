@@ -19,7 +19,9 @@ final class GroupScreener {
   /** By row of a block, the rows of the tile with which it passes. */
   private final long[] masks = new long[MASK_COUNT];
 
-  private final int[] maskIndexes = new int[MASK_COUNT + 1];
+  /** Words of masks that are not zero, each followed by its row and the index of its first bit. */
+  private final long[] listedMasks = new long[2 * (MASK_COUNT + 1)];
+
   private final long[] codes = new long[BitPlanes.TILE_SIZE];
 
   /** Agree sets, each followed by its rows. */
@@ -67,7 +69,7 @@ final class GroupScreener {
       for (int block = 0; block < rowEnd; block += BLOCK_SIZE) {
         int maskCount = scoreBlock(block, Math.min(rowEnd, block + BLOCK_SIZE), tile, tileEnd);
         while (maskCount > 0) {
-          maskCount = listPairs(maskCount, block, tile);
+          maskCount = listPairs(maskCount);
           if (pairs.size >= PairFilter.BATCH_SIZE) {
             flushPairs(screen, records, group.node());
           }
@@ -153,7 +155,7 @@ final class GroupScreener {
 
   /**
    * Scores the rows from {@code start} to {@code end} against the later rows of a tile, and returns
-   * the number of {@link #maskIndexes}, which list the words that are not zero.
+   * the number of {@link #listedMasks}.
    */
   private int scoreBlock(int start, int end, int tile, int tileEnd) {
     planes.selectBlock(start, end);
@@ -174,35 +176,46 @@ final class GroupScreener {
     }
     int count = 0;
     for (int w = firstWord; w < endWord; w++) {
-      for (int i = w;
-          i < (end - start) * BitPlanes.TILE_WORD_COUNT;
-          i += BitPlanes.TILE_WORD_COUNT) {
-        maskIndexes[count] = i;
-        count += (int) ((masks[i] | -masks[i]) >>> 63);
-      }
+      count = listMasks(start, end, w, tile + w * Long.SIZE, count);
     }
     return count;
   }
 
+  /**
+   * Lists word {@code w} of the masks of some rows, if it is not zero, and returns the new count.
+   */
+  private int listMasks(int start, int end, int w, int firstOther, int listedCount) {
+    long[] source = masks;
+    long[] target = listedMasks;
+    int position = 2 * listedCount;
+    for (int i = 0; i < end - start; i++) {
+      long mask = source[i * BitPlanes.TILE_WORD_COUNT + w];
+      target[position] = mask;
+      target[position + 1] = (long) rows[start + i] << 32 | firstOther;
+      position += -Long.bitCount(mask) >>> 30 & 2;
+    }
+    return position / 2;
+  }
+
   /** Lists one pair of each listed mask, and returns the number of masks that have more. */
-  private int listPairs(int maskCount, int block, int tile) {
+  private int listPairs(int maskCount) {
     long[] target = pairs.words[pairs.words.length - 1];
+    long[] listed = listedMasks;
+    int[] others = rows;
     int offset = pairs.size;
-    int count = 0;
+    int position = 0;
     for (int i = 0; i < maskCount; i++) {
-      int index = maskIndexes[i];
-      long mask = masks[index];
-      int word = index & (BitPlanes.TILE_WORD_COUNT - 1);
-      int other = tile + word * Long.SIZE + Long.numberOfTrailingZeros(mask);
+      long mask = listed[2 * i];
+      long origin = listed[2 * i + 1];
       target[offset + i] =
-          (long) rows[block + index / BitPlanes.TILE_WORD_COUNT] << 32 | rows[other];
+          (origin & -1L << 32) | others[(int) origin + Long.numberOfTrailingZeros(mask)];
       mask &= mask - 1;
-      masks[index] = mask;
-      maskIndexes[count] = index;
-      count += (int) ((mask | -mask) >>> 63);
+      listed[position] = mask;
+      listed[position + 1] = origin;
+      position += -Long.bitCount(mask) >>> 30 & 2;
     }
     pairs.size += maskCount;
-    return count;
+    return position / 2;
   }
 
   private void flushPairs(PairScreen screen, RecordArray records, PlanNode node) {

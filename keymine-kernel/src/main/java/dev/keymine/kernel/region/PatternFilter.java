@@ -1,7 +1,6 @@
 package dev.keymine.kernel.region;
 
 import dev.keymine.lattice.ColumnSet;
-import java.util.Arrays;
 
 /**
  * A {@link PatternTable} in one to eight bits for each pattern. Each <em>marked</em> RHS has a bit,
@@ -101,20 +100,19 @@ final class PatternFilter {
    * @param unknownColumns those of the first word on which any pair may differ
    */
   int listOpenPairs(SetBuffer pairs, long unknownColumns, int[] indexes) {
-    Arrays.fill(indexes, 0, pairs.size, 0);
-    for (int w = columns.length - 1; w > 0; w--) {
+    int count = 0;
+    if (columns.length > 1) {
       for (int i = 0; i < pairs.size; i++) {
-        indexes[i] =
-            indexes[i] << Long.bitCount(columns[w])
-                | (int) Long.compress(pairs.words[w][i], columns[w]);
+        int pattern = PatternTable.findPattern(pairs.words, i, columns);
+        indexes[count] = i;
+        count += (int) (-lookUpPattern(pattern, pairs.words[0][i]) >>> 63);
       }
+      return count;
     }
     long[] sets = pairs.words[0];
     long firstColumns = columns[0];
-    int count = 0;
     for (int i = 0, size = pairs.size; i < size; i++) {
-      int pattern =
-          indexes[i] << Long.bitCount(firstColumns) | (int) Long.compress(sets[i], firstColumns);
+      int pattern = (int) Long.compress(sets[i], firstColumns);
       indexes[count] = i;
       count += (int) (-lookUpPattern(pattern, sets[i] & ~unknownColumns) >>> 63);
     }
