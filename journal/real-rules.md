@@ -56,3 +56,9 @@ whose result has the fewest values; only the inverses of a product are dropped.
 - Rules towards a nearly constant column (`ZipCode -> State` with 4% of typos) and among very few entities (`weekday -> weekend`, with 7) can be missed.
 - The form of a column comes from 256 rows. In a sorted table those may hold one value, and an id then looks like any other number.
 - A result of an earlier release has no sample. Its rules are derived from its items and distinct counts with the same statistic, as if all values were equally frequent.
+
+## The rows to blame
+
+A listing of a contract takes the rows outside each majority, as a listing of one rule does, and merges them by position on disk. An order of two lines has no majority. Its wrong row
+usually breaks further rules, so a tie goes against the rows with more violated rules. Only rules that share a column count: otherwise a typo in a city would decide which of two order dates is right.
+On night 3 of the freight table, 1,035 violating groups of 9 rules became 129 blamed rows and 600 undecided duplicates. One blamed row is right, and outvoted by two failed lookups in its order.

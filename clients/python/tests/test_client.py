@@ -74,7 +74,7 @@ def test_finds_what_holds_after_removing_rows(client: keymine.Client) -> None:
         assert (profile.keys, profile.dependencies) == ([("id",)], [Dependency(("id",), "parity")])
         assert profile.violation_counts == {("id",): 1, Dependency(("id",), "parity"): 1}
         assert profile.row_count == 100
-    assert "max_violations: 1" in profile.export("contract")
+    assert "violation_count: 1," in profile.export("contract")
     with pytest.raises(TypeError, match="max_error must be a row count"):
         client.profile(frame, max_error=0.01)  # type: ignore[arg-type]
 

@@ -3,8 +3,8 @@
 from keymine.client import Client, connect
 from keymine.errors import KeymineError
 from keymine.joins import ForeignKeys, Inclusion, JoinReport, JoinSide, JoinValue
-from keymine.results import Dependency, Profile
-from keymine.rules import CheckReport, Row, RuleCheck, ViolatingRow, Violations
+from keymine.results import Dependency, Diff, Profile, Rule
+from keymine.rules import CheckReport, Explanation, Row, RuleCheck, ViolatingRow, Violations
 from keymine.series import Load, Series
 from keymine.tables import Snapshot, Table
 
@@ -12,6 +12,8 @@ __all__ = [
     "CheckReport",
     "Client",
     "Dependency",
+    "Diff",
+    "Explanation",
     "ForeignKeys",
     "Inclusion",
     "JoinReport",
@@ -21,6 +23,7 @@ __all__ = [
     "Load",
     "Profile",
     "Row",
+    "Rule",
     "RuleCheck",
     "Series",
     "Snapshot",

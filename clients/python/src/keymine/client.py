@@ -17,7 +17,13 @@ from keymine.config import load_config
 from keymine.errors import KeymineError
 from keymine.joins import ForeignKeys, JoinReport, fetch_join_report
 from keymine.results import ApproximateProfile, Profile
-from keymine.rules import CheckReport, Violations, fetch_check_report
+from keymine.rules import (
+    CheckReport,
+    Explanation,
+    Violations,
+    fetch_check_report,
+    parse_explanation,
+)
 from keymine.series import Series, decode_series
 from keymine.tables import LocalTable, Snapshot, Table, open_stream, open_table_file
 from keymine.transport import JsonObject, Request, Transport
@@ -26,6 +32,8 @@ Nulls = Literal["equal", "distinct"]
 Priority = Literal["low", "normal", "high"]
 Duration = float | timedelta
 """A number is in seconds."""
+Contract = Mapping[str, object] | str | os.PathLike[str]
+"""The rules as a mapping, or the path of a YAML file."""
 ColumnTypes = Mapping[str, str]
 """By column, how conditions, orderings and joins read it: ``{"day": "date:dd.MM.yy"}``."""
 
@@ -150,10 +158,32 @@ class Client:
         job = self._run_job(table, options, allow_partial, allow_repr=True)
         return result_type(self._transport, job)
 
+    def open_profile(self, job_id: str, *, allow_partial: bool = False) -> Profile:
+        """Returns the result of an earlier ``profile`` or ``job submit``, once it has ended.
+
+        An interrupt of the wait leaves the job running.
+        """
+        job = self._transport.fetch_json(Request("GET", ("jobs", job_id)))
+        result_type = {"profile": Profile, "approximate": ApproximateProfile}.get(job["kind"])
+        if result_type is None:
+            raise KeymineError("conflict", f"Job {job_id} is of kind '{job['kind']}', no profile")
+        job = self._wait_for_job(job)
+        _check_job_state(job, allow_partial)
+        return result_type(self._transport, job)
+
+    def explain(
+        self, table: Table, lhs: Sequence[str], rhs: str | None = None, *, nulls: Nulls = "equal"
+    ) -> Explanation:
+        """Checks the key ``lhs``, or the dependency of ``rhs`` on it, without queueing a job."""
+        with self._open_snapshot(table) as snapshot:
+            body = {"lhs": _list_names(lhs), "rhs": rhs, "nulls": nulls, "snapshot_id": snapshot.id}
+            request = Request("POST", ("snapshots", snapshot.name, "explain"), body=body)
+            return parse_explanation(self._transport.fetch_json(request))
+
     def check(
         self,
         table: Table,
-        contract: Mapping[str, object] | str | os.PathLike[str],
+        contract: Contract,
         *,
         tables: Mapping[str, Table] | None = None,
         column_types: ColumnTypes | None = None,
@@ -164,13 +194,8 @@ class Client:
 
         ``tables`` has those that its foreign keys name. The default is the snapshot of that name.
         """
-        rules = (
-            dict(contract)
-            if isinstance(contract, Mapping)
-            else Path(contract).read_text(encoding="utf-8-sig")
-        )
         options = {
-            "contract": rules,
+            "contract": _read_contract(contract),
             "column_types": dict(column_types or {}),
             **_create_scheduling_options(timeout, priority),
         }
@@ -183,6 +208,8 @@ class Client:
         lhs: Sequence[str] | None = None,
         rhs: str | None = None,
         *,
+        contract: Contract | None = None,
+        tables: Mapping[str, Table] | None = None,
         not_null: Sequence[str] | None = None,
         references: Table | None = None,
         referenced_columns: Sequence[str] | None = None,
@@ -202,6 +229,7 @@ class Client:
         With ``not_null`` instead, it lists the rows that have a NULL in those columns.
         With ``references`` or ``referenced_columns``, it lists the orphans of the foreign key
         ``lhs``; their defaults are ``table`` and ``lhs``.
+        With ``contract`` and its ``tables``, as in ``check``, it lists each offending row once.
         ``nulls`` is required if a violating group has a NULL in ``lhs``.
         """
         rule: JsonObject = {
@@ -213,12 +241,13 @@ class Client:
             "minority_only": minority_only,
             "limit": limit,
         }
-        tables = {}
+        tables = dict(tables or {})
         if references is not None or referenced_columns is not None:
             tables[_RIGHT_TABLE] = table if references is None else references
             rule["references"] = _create_reference(referenced_columns)
         options = {
             "violations": {name: value for name, value in rule.items() if value is not None},
+            "contract": None if contract is None else _read_contract(contract),
             "columns": _list_names(columns),
             "exclude_columns": _list_names(exclude_columns),
             "nulls": nulls,
@@ -368,21 +397,21 @@ class Client:
             }
             job = self._transport.fetch_json(Request("POST", ("jobs",), body=body))
             self._check_snapshot_ids(job, others.values())
-            poll = Request("GET", ("jobs", job["id"]), {"wait_millis": _POLL_MILLIS})
             try:
-                while job["state"] in _ACTIVE_STATES:
-                    job = self._transport.fetch_json(poll)
+                job = self._wait_for_job(job)
             except KeymineError:
                 raise
             except BaseException:
                 # An interrupt, or the exception with which a scheduler stops a task.
                 self._transport.fetch_json(Request("POST", ("jobs", job["id"], "cancel")))
                 raise
-        if job["state"] not in ("complete", "partial"):
-            message = job["message"] or f"Job {job['id']} is {job['state']}"
-            raise KeymineError(job["reason"] or job["state"], message)
-        if job["state"] == "partial" and job["reason"] != "max_lhs" and not allow_partial:
-            raise KeymineError(job["reason"], f"Job {job['id']} is partial ({job['reason']})")
+        _check_job_state(job, allow_partial)
+        return job
+
+    def _wait_for_job(self, job: JsonObject) -> JsonObject:
+        poll = Request("GET", ("jobs", job["id"]), {"wait_millis": _POLL_MILLIS})
+        while job["state"] in _ACTIVE_STATES:
+            job = self._transport.fetch_json(poll)
         return job
 
     def _check_snapshot_ids(self, job: JsonObject, snapshots: Iterable[Snapshot]) -> None:
@@ -412,6 +441,20 @@ class Client:
             # A failed deletion must not discard the result. An upload expires anyway.
             with contextlib.suppress(KeymineError):
                 self.delete_snapshot(snapshot)
+
+
+def _read_contract(contract: Contract) -> JsonObject | str:
+    if isinstance(contract, Mapping):
+        return dict(contract)
+    return Path(contract).read_text(encoding="utf-8-sig")
+
+
+def _check_job_state(job: JsonObject, allow_partial: bool) -> None:
+    if job["state"] not in ("complete", "partial"):
+        message = job["message"] or f"Job {job['id']} is {job['state']}"
+        raise KeymineError(job["reason"] or job["state"], message)
+    if job["state"] == "partial" and job["reason"] != "max_lhs" and not allow_partial:
+        raise KeymineError(job["reason"], f"Job {job['id']} is partial ({job['reason']})")
 
 
 def _check_max_error(max_error: object) -> None:

@@ -18,6 +18,16 @@ class Row:
 
 
 @dataclass(frozen=True)
+class Explanation:
+    """The check of one key or dependency. ``witness`` has two rows that break it, or none."""
+
+    holds: bool
+    violation_count: int
+    violating_group_count: int
+    witness: tuple[Row, ...]
+
+
+@dataclass(frozen=True)
 class RuleCheck:
     """One rule. ``violation_count`` is the missing rows, the NULLs, or the rows to remove."""
 
@@ -115,6 +125,19 @@ def fetch_check_report(transport: Transport, job_id: str) -> CheckReport:
     return CheckReport(job_id, report["passed"], report["row_count"], checks)
 
 
+def parse_explanation(response: JsonObject) -> Explanation:
+    return Explanation(
+        response["holds"],
+        response["removal_row_count"],
+        response["violating_group_count"],
+        _parse_witness(response),
+    )
+
+
+def _parse_witness(check: JsonObject) -> tuple[Row, ...]:
+    return tuple(Row(row["shard"], row["row"], row["values"]) for row in check["witness"])
+
+
 def _parse_check(check: JsonObject) -> RuleCheck:
     reference = check.get("references") or {}
     return RuleCheck(
@@ -123,7 +146,7 @@ def _parse_check(check: JsonObject) -> RuleCheck:
         check["rhs"],
         check["passed"],
         check["violation_count"],
-        tuple(Row(row["shard"], row["row"], row["values"]) for row in check["witness"]),
+        _parse_witness(check),
         check["name"],
         check["verdict"],
         reference.get("table"),

@@ -18,6 +18,9 @@ const PAGE_SIZE = 100;
 
 export async function createViolationsPanel(job, query, signal) {
   const fetchListing = (keep) => fetchJson(['jobs', job.id, 'violations'], {query: {format: 'json', limit: PAGE_SIZE, keep}, signal});
+  if (job.options.contract) {
+    return createContractListing(job, await fetchListing(null));
+  }
   const [listing, form] = await Promise.all([fetchListing(null), createListingForm(job, signal)]);
   const rule = {...job.options.violations, nulls: job.options.nulls};
   if (listing.listed_row_count === 0) {
@@ -46,6 +49,20 @@ export async function createViolationsPanel(job, query, signal) {
         createRowTable(rule, listing, rows),
         listing.omitted_columns.length > 0 && createHint('Not listed, because of their type: ', createColumnList(listing.omitted_columns))),
     form,
+  ];
+}
+
+function createContractListing(job, listing) {
+  if (listing.listed_row_count === 0 && listing.violating_group_count === 0) {
+    return createNotice('success', 'No row breaks the contract.');
+  }
+  return [
+    createNotice('warning', `Rows to blame: ${formatCount(listing.removal_row_count)}. The rows to keep are in undecided groups.`),
+    createCard(null,
+        html('div', {class: 'pager'},
+            html('span', {}, `The first ${listing.rows.length} of ${formatQuantity(listing.listed_row_count, 'row')}`),
+            createListingDownloads(job, false, listing.unlisted_row_count > 0)),
+        createRowTable({}, listing, listing.rows)),
   ];
 }
 
@@ -96,6 +113,9 @@ function createRowTable(rule, {columns: columnNames, struct_fields: structFields
 /** Creates the form that repeats a listing with other options. */
 export async function createListingForm(job, signal) {
   const {violations: rule, nulls, columns, exclude_columns: excludedColumns} = job.options;
+  if (job.options.contract) {
+    return null;
+  }
   const {snapshots} = await fetchJson(['snapshots'], {signal});
   const columnNames = (snapshots.find(({id}) => id === job.snapshot_id)?.columns ?? [])
       .filter((column) => !column.unsupported_reason && !excludedColumns.includes(column.name)).map(({name}) => name);

@@ -167,7 +167,9 @@ public record JobOptions(
   }
 
   public @Nullable RowCountChange findRowCountChange() {
-    return task == null || task.contract() == null ? null : task.contract().rowCountChange();
+    return task == null || task.contract() == null || task.listing().listsContract()
+        ? null
+        : task.contract().rowCountChange();
   }
 
   public JobType getType() {
@@ -208,13 +210,16 @@ public record JobOptions(
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT, "'max_lhs' and 'keys_only' apply only to a search");
     }
-    if (task.listedRule() == null && !(columns.isEmpty() && excludedColumns.isEmpty())) {
+    if (getType() != JobType.VIOLATIONS && !(columns.isEmpty() && excludedColumns.isEmpty())) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
           "'columns' and 'exclude_columns' do not apply to a check or a join");
     }
     if (task.contract() != null) {
       task.contract().checkColumns(schema);
+      if (task.listing().listsContract()) {
+        var _ = matchColumns(schema);
+      }
     } else if (task.listedRule() != null) {
       task.listedRule().checkColumns(schema);
       var _ = matchColumns(schema);

@@ -12,14 +12,26 @@ import org.jspecify.annotations.Nullable;
  * @param rowLimit the most rows to list, or 0 for all
  * @param keepBy the {@link dev.keymine.storage.expression.RowOrdering} whose first row in each
  *     group is kept, or null
+ * @param listsContract whether the rows that break the job's contract are listed, instead of a
+ *     check
  */
 public record ListingOptions(
     boolean refusesNullKeys,
     boolean listsNulls,
     boolean minorityOnly,
     long rowLimit,
-    @Nullable String keepBy) {
+    @Nullable String keepBy,
+    boolean listsContract) {
   public static final ListingOptions DEFAULT = new ListingOptions(false, false, false, 0, null);
+
+  public ListingOptions(
+      boolean refusesNullKeys,
+      boolean listsNulls,
+      boolean minorityOnly,
+      long rowLimit,
+      @Nullable String keepBy) {
+    this(refusesNullKeys, listsNulls, minorityOnly, rowLimit, keepBy, /* listsContract= */ false);
+  }
 
   /** Returns how many of {@code rowCount} rows are listed. */
   public long applyLimit(long rowCount) {

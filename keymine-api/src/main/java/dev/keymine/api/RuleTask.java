@@ -173,8 +173,9 @@ public record RuleTask(
     if (join != null || inclusions != null) {
       return join != null ? JobType.JOIN : JobType.FOREIGN_KEYS;
     }
-    return contract != null
-        ? JobType.CHECK
-        : listedRule != null ? JobType.VIOLATIONS : JobType.APPROXIMATE;
+    if (listedRule != null || listing.listsContract()) {
+      return JobType.VIOLATIONS;
+    }
+    return contract != null ? JobType.CHECK : JobType.APPROXIMATE;
   }
 }

@@ -249,9 +249,55 @@ class AdviceTest {
     assertThat(diff.exitStatus()).isEqualTo(4);
     assertThat(diff.output().lines().filter(line -> line.startsWith("  ")))
         .containsExactly(
+            "  key (order_id, line): broken by 1 row, before by 0",
+            "  (customer_id) -> customer_name: broken by 1 row, before by 0",
             "  (order_id) -> customer_name",
             "  (customer_id) -> customer_name",
             "  key (order_id, line)");
+  }
+
+  @Test
+  void reportsRulesThatAreGainedLostOrBrokenMoreOften() throws IOException {
+    String header = "postcode,city,zone,depot,region";
+    IntFunction<String> first =
+        row ->
+            joinFields(
+                row % 300,
+                row < 10 ? 99 : row % 300 % 47,
+                row < 50 ? 99 : row % 300 % 43,
+                row < 5 ? 99 : row % 300 % 41,
+                random.nextInt(37));
+    IntFunction<String> second =
+        row ->
+            joinFields(
+                row % 300,
+                row < 100 ? 99 : row % 300 % 47,
+                row < 55 ? 99 : row % 300 % 43,
+                random.nextInt(41),
+                row < 7 ? 99 : row % 300 % 37);
+    Path before = saveProfile("before", Files.readAllLines(writeTable(header, first)));
+    Path after = saveProfile("after", Files.readAllLines(writeTable(header, second)));
+    CommandResult diff = runCommand("result", "diff", before, after, "--fail-on", "lost");
+    assertThat(diff.exitStatus()).isEqualTo(4);
+    assertThat(diff.output())
+        .contains(
+            "broken more often: 1\n  (postcode) -> city: broken by 100 rows, before by 10\n",
+            "no longer real: 1\n  (postcode) -> depot\n",
+            "New real rules: 1\n  (postcode) -> region: broken by 7 rows\n");
+  }
+
+  @Test
+  void leavesOnlyTheRealItemsOfARemovedColumnUndecided() throws IOException {
+    List<String> lines = Files.readAllLines(writeShipments());
+    Path before = saveProfile("before", lines);
+    Path after =
+        saveProfile(
+            "after", lines.stream().map(line -> line.substring(0, line.lastIndexOf(','))).toList());
+    assertThat(runCommand("result", "diff", before, after).output())
+        .contains(
+            "Removed columns: surcharge\n",
+            "not checked now): 0 keys, 1 dependency\n  (freight_amount) -> surcharge\n")
+        .doesNotContain("no longer real");
   }
 
   @Test

@@ -367,7 +367,12 @@ class JudgmentAgreementTest {
   private static List<String> listLostItems(Path before, Path after) {
     CommandResult diff = runCommand("result", "diff", before, after, "--fail-on", "lost");
     assertThat(diff.exitStatus()).as(diff.output()).isEqualTo(4);
-    return diff.output().lines().filter(line -> line.startsWith("  ")).map(String::strip).toList();
+    return diff.output()
+        .lines()
+        .dropWhile(line -> !line.startsWith("Lost"))
+        .filter(line -> line.startsWith("  "))
+        .map(String::strip)
+        .toList();
   }
 
   /** {@code top} is 0 for the default of {@code format}. */

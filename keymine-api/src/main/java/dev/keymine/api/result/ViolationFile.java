@@ -35,6 +35,9 @@ public final class ViolationFile {
   private static final int MAGIC = 0x4b4d5633;
   private static final int REMOVAL_MAGIC = 0x4b4d5634;
 
+  /** The first columns of the listing of a contract: the rules that a row breaks, and may break. */
+  public static final List<String> RULE_COLUMNS = List.of("_rules", "_undecided_rules");
+
   private final DataInputStream input;
   private final Header header;
   private final List<DataType> types;

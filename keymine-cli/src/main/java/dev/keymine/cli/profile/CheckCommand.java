@@ -12,20 +12,14 @@ import dev.keymine.client.format.CheckText;
 import dev.keymine.client.format.ReportFormat;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.RuleReportJson;
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.Reader;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.yaml.snakeyaml.reader.UnicodeReader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -95,7 +89,9 @@ public final class CheckCommand extends BaseCommand {
     JobOptions options =
         addPrevious(
             job.toJobOptions(
-                new JsonObject().set("contract", readContract()).set("tables", tables)));
+                new JsonObject()
+                    .set("contract", RuleJobOptions.readContract(contractFile))
+                    .set("tables", tables)));
     if (junitFile != null) {
       OutputFile.checkWritable("--junit", junitFile);
       job.checkNotInput("--junit", junitFile, options);
@@ -149,18 +145,5 @@ public final class CheckCommand extends BaseCommand {
         !job.isLocal() || result.findUnresolvedChange() == null,
         "row_count_change: a series or a previous snapshot needs --snapshot NAME; with PATH, pass --previous-rows");
     return result;
-  }
-
-  /** The reader of YAML knows the byte order marks that editors on Windows write. */
-  private String readContract() throws IOException {
-    Path file = Path.of(contractFile);
-    OptionChecks.require(
-        Files.isReadable(file) && !Files.isDirectory(file), "Cannot read --contract " + file);
-    try (Reader reader = new UnicodeReader(Files.newInputStream(file))) {
-      return reader.readAllAsString();
-    } catch (CharacterCodingException e) {
-      throw new KeymineException(
-          ErrorCode.INVALID_INPUT, "--contract " + file + " is neither UTF-8 nor UTF-16", e);
-    }
   }
 }

@@ -9,14 +9,20 @@ import dev.keymine.cli.option.FileSetOptions;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.client.json.JsonObject;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.reader.UnicodeReader;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -125,5 +131,18 @@ final class RuleJobOptions {
       throws IOException {
     return submit.runOnCluster(
         Objects.requireNonNull(snapshotName), snapshotId, options, environment);
+  }
+
+  /** The reader of YAML knows the byte order marks that editors on Windows write. */
+  static String readContract(String contractFile) throws IOException {
+    Path file = Path.of(contractFile);
+    OptionChecks.require(
+        Files.isReadable(file) && !Files.isDirectory(file), "Cannot read --contract " + file);
+    try (Reader reader = new UnicodeReader(Files.newInputStream(file))) {
+      return reader.readAllAsString();
+    } catch (CharacterCodingException e) {
+      throw new KeymineException(
+          ErrorCode.INVALID_INPUT, "--contract " + file + " is neither UTF-8 nor UTF-16", e);
+    }
   }
 }

@@ -10,7 +10,11 @@ import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,13 +24,13 @@ import picocli.CommandLine.Option;
 @Command(
     name = "violations",
     description = {
-      "Write the rows that violate one key, dependency, foreign key or not_null rule.",
+      "Write the rows that violate one key, dependency, foreign key or not_null rule, or a contract.",
       "The columns are _group, _shard, _row, _keep and the table's. _keep marks the first row of a"
           + " key's group, or the rows with a dependency's most frequent value."
     },
     sortOptions = false,
     customSynopsis =
-        "keymine violations (PATH... | --snapshot NAME) (--lhs A,B [--rhs C | --references TABLE] | --not-null A,B) [OPTIONS]",
+        "keymine violations (PATH... | --snapshot NAME) (--lhs A,B [--rhs C | --references TABLE] | --not-null A,B | --contract FILE) [OPTIONS]",
     footerHeading = "%nExamples:%n",
     footer = {
       "  keymine violations shipments.csv --lhs id --keep-by 'updated_at desc' --output duplicates.csv",
@@ -66,6 +70,19 @@ public final class ViolationsCommand extends BaseCommand {
   private List<String> notNullLists = new ArrayList<>();
 
   @Option(
+      names = "--contract",
+      paramLabel = "FILE",
+      description =
+          "List each row that breaks this contract once, with its rules in _rules and _undecided_rules.")
+  private @Nullable String contractFile;
+
+  @Option(
+      names = "--table",
+      paramLabel = "NAME=SNAPSHOT",
+      description = "A table that the contract's foreign_keys references, as in 'keymine check'.")
+  private Map<String, String> tables = new LinkedHashMap<>();
+
+  @Option(
       names = "--rule-where",
       paramLabel = "CONDITION",
       description = "Apply the rule only to these rows, as 'where' does in a contract.")
@@ -101,38 +118,14 @@ public final class ViolationsCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException {
-    OptionChecks.require(
-        lhsLists.isEmpty()
-            ? !notNullLists.isEmpty() && rhs == null && keepBy == null
-            : notNullLists.isEmpty(),
-        "Give either --lhs A,B [--rhs C] [--keep-by ORDER] or --not-null A,B");
     OptionChecks.require(rowLimit == null || rowLimit > 0, "--limit must be positive: " + rowLimit);
-    JsonObject listing =
-        lhsLists.isEmpty()
-            ? new JsonObject().set("not_null", ColumnLists.parseLists(notNullLists))
-            : new JsonObject().set("lhs", ColumnLists.parseLists(lhsLists)).set("rhs", rhs);
-    listing
-        .set("where", where)
-        .set("keep_by", keepBy)
-        .set("minority_only", minorityOnly)
-        .set("limit", rowLimit);
-    if (referencedTable != null || !referencedLists.isEmpty()) {
-      OptionChecks.require(
-          !lhsLists.isEmpty() && rhs == null && keepBy == null,
-          "A foreign key has --lhs, and neither --rhs, --keep-by nor --not-null");
-      listing.set(
-          "references",
-          new JsonObject()
-              .set("table", referencedTable)
-              .set(
-                  "columns",
-                  referencedLists.isEmpty() ? null : ColumnLists.parseLists(referencedLists)));
-    }
+    OptionChecks.require(contractFile != null || tables.isEmpty(), "--table needs --contract FILE");
+    JsonObject task = contractFile == null ? new JsonObject() : describeContract(contractFile);
+    JsonObject listing = contractFile == null ? describeRule() : new JsonObject();
+    task.set("violations", listing.set("minority_only", minorityOnly).set("limit", rowLimit));
     JobOptions options =
         job.toJobOptions(
-            new JsonObject()
-                .set("violations", listing)
-                .set("columns", ColumnLists.parseLists(columnLists))
+            task.set("columns", ColumnLists.parseLists(columnLists))
                 .set("exclude_columns", ColumnLists.parseLists(excludedLists)));
     if (outputFile != null) {
       ViolationOutput.checkFile(outputFile);
@@ -153,5 +146,42 @@ public final class ViolationsCommand extends BaseCommand {
           getEnvironment());
     }
     return finished.exitStatus();
+  }
+
+  private JsonObject describeContract(String file) throws IOException {
+    OptionChecks.require(
+        Stream.of(lhsLists, notNullLists, referencedLists).allMatch(List::isEmpty)
+            && Stream.of(rhs, referencedTable, where, keepBy).allMatch(Objects::isNull),
+        "--contract excludes the options that state a rule, and --keep-by");
+    return new JsonObject()
+        .set("contract", RuleJobOptions.readContract(file))
+        .set("tables", tables);
+  }
+
+  private JsonObject describeRule() {
+    OptionChecks.require(
+        lhsLists.isEmpty()
+            ? !notNullLists.isEmpty() && rhs == null && keepBy == null
+            : notNullLists.isEmpty(),
+        "Give either --lhs A,B [--rhs C] [--keep-by ORDER] or --not-null A,B or --contract FILE");
+
+    JsonObject listing =
+        lhsLists.isEmpty()
+            ? new JsonObject().set("not_null", ColumnLists.parseLists(notNullLists))
+            : new JsonObject().set("lhs", ColumnLists.parseLists(lhsLists)).set("rhs", rhs);
+    listing.set("where", where).set("keep_by", keepBy);
+    if (referencedTable != null || !referencedLists.isEmpty()) {
+      OptionChecks.require(
+          !lhsLists.isEmpty() && rhs == null && keepBy == null,
+          "A foreign key has --lhs, and neither --rhs, --keep-by nor --not-null");
+      listing.set(
+          "references",
+          new JsonObject()
+              .set("table", referencedTable)
+              .set(
+                  "columns",
+                  referencedLists.isEmpty() ? null : ColumnLists.parseLists(referencedLists)));
+    }
+    return listing;
   }
 }

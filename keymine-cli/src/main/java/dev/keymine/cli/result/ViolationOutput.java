@@ -19,6 +19,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collections;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,9 @@ public final class ViolationOutput {
         return;
       }
       environment.printMessage(
-          "%s in %s; removing %s makes the rule hold"
+          (Collections.indexOfSubList(header.columns(), ViolationFile.RULE_COLUMNS) == 0
+                  ? "%s in %s; rows to blame: %s"
+                  : "%s in %s; removing %s makes the rule hold")
               .formatted(
                   (header.unlistedRowCount() == 0
                           ? ""

@@ -20,7 +20,10 @@ final class RuleTaskJson {
     if (task == null) {
       return options;
     } else if (task.contract() != null) {
-      return options.set("contract", ContractJson.encodeContract(task.contract()));
+      options.set("contract", ContractJson.encodeContract(task.contract()));
+      return task.listing().listsContract()
+          ? options.set("violations", encodeRowLimits(task.listing()))
+          : options;
     } else if (task.listedRule() != null) {
       return addListing(options, task.listedRule(), task.listing());
     } else if (task.join() != null) {
@@ -70,6 +73,15 @@ final class RuleTaskJson {
                 "limit",
                 "keep_by",
                 "references");
+    boolean listsContract = options.hasValue("contract") && options.hasValue("violations");
+    if (listsContract
+        && Stream.of("lhs", "rhs", "not_null", "where", "keep_by", "references")
+            .anyMatch(listing::hasValue)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "With a 'contract', 'violations' takes only 'minority_only' and 'limit'");
+    }
+    boolean listsRule = options.hasValue("violations") && !listsContract;
     boolean listsNulls = listing.hasValue("not_null");
     if (listsNulls && Stream.of("lhs", "rhs", "keep_by").anyMatch(listing::hasValue)) {
       throw new KeymineException(
@@ -87,7 +99,7 @@ final class RuleTaskJson {
             options.hasValue("contract")
                 ? ContractJson.decodeContract(options.getObject("contract"), nulls, tables)
                 : null,
-            options.hasValue("violations")
+            listsRule
                 ? new Rule(
                     ContractJson.decodeNames(listing, listsNulls ? "not_null" : "lhs"),
                     listing.findString("rhs"),
@@ -100,11 +112,12 @@ final class RuleTaskJson {
                 : null,
             options.hasValue("max_error") ? ContractJson.decodeLimit(options, "max_error") : null,
             new ListingOptions(
-                options.hasValue("violations") && !options.hasValue("nulls"),
+                listsRule && !options.hasValue("nulls"),
                 listsNulls,
                 listing.getBoolean("minority_only"),
                 listing.getLong("limit", 1, Long.MAX_VALUE - 1, 0),
-                listing.findString("keep_by")),
+                listing.findString("keep_by"),
+                listsContract),
             options.hasValue("join")
                 ? JoinJson.decodeJoin(options.getObject("join"), tables)
                 : null,
@@ -129,15 +142,19 @@ final class RuleTaskJson {
       options.set("nulls", rule.settings().nulls());
     }
     JsonObject fields =
-        new JsonObject()
+        encodeRowLimits(listing)
             .set("where", rule.settings().where())
-            .set("minority_only", listing.minorityOnly())
-            .set("limit", listing.rowLimit() == 0 ? null : listing.rowLimit())
             .set("keep_by", listing.keepBy());
     return options.set(
         "violations",
         listing.listsNulls()
             ? fields.set("not_null", rule.lhs())
             : JoinJson.addReference(fields.set("lhs", rule.lhs()).set("rhs", rule.rhs()), rule));
+  }
+
+  private static JsonObject encodeRowLimits(ListingOptions listing) {
+    return new JsonObject()
+        .set("minority_only", listing.minorityOnly())
+        .set("limit", listing.rowLimit() == 0 ? null : listing.rowLimit());
   }
 }

@@ -34,6 +34,9 @@ final class DiffScanner {
   /** For each table column, its class in the oracle. */
   private final int[] oracleClasses;
 
+  /** For each table column, whether the other table lacks it. */
+  private final boolean[] absentColumns;
+
   private final List<List<Part>> partsByClass = new ArrayList<>();
 
   private record Part(int[] columns, int oracleClass) {}
@@ -51,6 +54,10 @@ final class DiffScanner {
     oracle = new ResultOracle(other, maxLevel);
     this.limit = limit;
     items = reader.selectItems(ItemFilter.limitLevel(null, maxLevel));
+    absentColumns = new boolean[items.getColumnCount()];
+    for (int column = 0; column < absentColumns.length; column++) {
+      absentColumns[column] = !other.getColumnNames().contains(reader.getColumnNames().get(column));
+    }
     oracleClasses =
         reader.getColumnNames().stream()
             .mapToInt(name -> oracle.findClass(name, reader.getHeader().nullsDistinct()))
@@ -102,6 +109,19 @@ final class DiffScanner {
         .toList();
   }
 
+  /**
+   * Returns whether every one of {@code expansion}'s items has a column that the other table lacks.
+   */
+  private boolean usesAbsentColumn(Expansion expansion) {
+    return areAbsent(expansion.rhsColumns())
+        || expansion.lhsClasses().stream().anyMatch(this::areAbsent);
+  }
+
+  private boolean areAbsent(int[] columns) {
+    return Arrays.stream(columns)
+        .allMatch(column -> column != ResultItem.NO_RHS && absentColumns[column]);
+  }
+
   /** The state of one thread. */
   private final class Pass {
     final DiffTally tally = new DiffTally(limit);
@@ -128,7 +148,13 @@ final class DiffScanner {
         boolean changed = verdict == Verdict.IMPLIED || verdict == Verdict.VIOLATED;
         // A table has few unique columns, so none is hidden on a statistical judgment.
         boolean isUniqueColumn = depth == 1 && part.columns()[0] == ResultItem.NO_RHS;
-        if (!changed || rules == null || isUniqueColumn) {
+        if (verdict == Verdict.UNDECIDED && rules != null && usesAbsentColumn(expansion)) {
+          // A wide table has millions of accidental items on any column.
+          Expansion real = rules.selectRealItems(expansion);
+          if (real.countItems() > 0) {
+            tally.addItems(verdict, real);
+          }
+        } else if (!changed || rules == null || isUniqueColumn) {
           tally.addItems(verdict, expansion);
         } else {
           Expansion real = rules.selectRealItems(expansion);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param removedColumns columns of the first table only
  * @param addedColumns columns of the second table only
+ * @param rules null unless both results have comparable real rules
  * @param unchangedCount items that are minimal in both
  * @param accidentalChangeCount the accidental items that the next four categories omit
  * @param lost items of the first result that the second proves not to hold
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public record ResultDiff(
     List<String> removedColumns,
     List<String> addedColumns,
+    @Nullable RuleDiff rules,
     long unchangedCount,
     long accidentalChangeCount,
     Change lost,
@@ -88,6 +90,7 @@ public record ResultDiff(
     return new ResultDiff(
         beforeNames.stream().filter(name -> !afterNames.contains(name)).toList(),
         afterNames.stream().filter(name -> !beforeNames.contains(name)).toList(),
+        RuleDiff.compare(before, after),
         forward.describeChange(Verdict.MINIMAL, beforeNames).countItems(),
         ItemCounter.addSaturated(
             forward.describeChange(Verdict.ACCIDENTAL_CHANGE, beforeNames).countItems(),
@@ -138,13 +141,14 @@ public record ResultDiff(
   }
 
   public boolean hasLostItems() {
-    return lost.hasItems();
+    return lost.hasItems() || (rules != null && rules.hasWorsenedRules());
   }
 
   /** Returns whether the tables provably differ in their columns, keys or dependencies. */
   public boolean hasChanges() {
     return !removedColumns.isEmpty()
         || !addedColumns.isEmpty()
+        || hasLostItems()
         || Stream.of(lost, gained, noLongerMinimal, newlyMinimal).anyMatch(Change::hasItems);
   }
 
@@ -159,6 +163,7 @@ public record ResultDiff(
     if (!addedColumns.isEmpty()) {
       text.append("Added columns: ").append(Names.formatNames(addedColumns)).append('\n');
     }
+    text.append(rules == null ? "" : rules.formatText());
     appendChange(text, "Lost (held before, violated now)", lost);
     appendChange(text, "Gained (violated before, hold now)", gained);
     appendChange(text, "No longer minimal (still hold)", noLongerMinimal);

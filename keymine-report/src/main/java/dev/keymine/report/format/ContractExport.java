@@ -19,9 +19,6 @@ import java.util.stream.Collectors;
 
 /** The real rules as a first contract for {@code keymine check}. Every name is quoted. */
 final class ContractExport {
-  /** A broken rule tolerates this many times its violations, beside their random variation. */
-  private static final double TOLERATED_GROWTH = 1.1;
-
   private ContractExport() {}
 
   static String format(ResultReader reader, FormatOptions options) {
@@ -90,8 +87,7 @@ final class ContractExport {
 
   /** Returns a percentage, which still fits a table that has grown. */
   private static String formatTolerance(long violationCount, long rowCount) {
-    double toleratedCount =
-        TOLERATED_GROWTH * violationCount + 3 * Math.sqrt((double) violationCount);
+    double toleratedCount = TableRules.computeTolerance(violationCount);
     return BigDecimal.valueOf(Math.min(99, 100 * toleratedCount / rowCount))
             .round(new MathContext(2, RoundingMode.CEILING))
             .stripTrailingZeros()

@@ -77,6 +77,14 @@ public final class TableRules {
         .map(rule -> Names.getNames(names, rule.lhs()));
   }
 
+  /**
+   * Returns the violations that are no worse than {@code violationCount}: a tenth more, and their
+   * random variation.
+   */
+  public static double computeTolerance(long violationCount) {
+    return 1.1 * violationCount + 3 * Math.sqrt((double) violationCount);
+  }
+
   /** Groups the dependencies among {@code rules} by their LHS, in their order. */
   public static List<Group> groupDependencies(List<Summary.Rule> rules) {
     Map<List<String>, List<Summary.Rule>> rulesByLhs =

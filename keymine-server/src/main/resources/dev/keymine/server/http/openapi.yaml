@@ -1001,7 +1001,7 @@ components:
           oneOf: [{$ref: "#/components/schemas/Contract"}, {type: string}]
         violations:
           type: object
-          description: Makes the job list the rows that violate one rule, which has either lhs or not_null. columns and exclude_columns select the listed columns.
+          description: Makes the job list the rows that violate one rule, which has either lhs or not_null. Beside a contract, it lists the rows that break that, and takes only minority_only and limit. columns and exclude_columns select the listed columns.
           additionalProperties: false
           properties:
             lhs: {$ref: "#/components/schemas/Names"}
@@ -1543,6 +1543,21 @@ components:
       properties:
         removed_columns: {$ref: "#/components/schemas/Names"}
         added_columns: {$ref: "#/components/schemas/Names"}
+        rules:
+          type: [object, "null"]
+          description: The changes of the real rules; null unless both jobs have counted them, in the same mode for NULL
+          additionalProperties: false
+          properties:
+            lost: {type: array, items: {$ref: "#/components/schemas/RealRule"}}
+            gained: {type: array, items: {$ref: "#/components/schemas/RealRule"}}
+            broken_more_often:
+              type: array
+              items:
+                type: object
+                additionalProperties: false
+                properties:
+                  rule: {$ref: "#/components/schemas/RealRule"}
+                  previous_violation_count: {type: integer, format: int64}
         unchanged_count: {type: integer, format: int64}
         accidental_change_count: {type: integer, format: int64, description: The changes that only `all` reports}
         lost: {$ref: "#/components/schemas/Change"}

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,11 +44,7 @@ final class ContractChecker {
     this.session = session;
     this.contract = contract;
     this.memoryBytes = memoryBytes;
-    plan =
-        new RulePlan(
-            session,
-            contract.rules().stream().map(rule -> rule.withDefaultNulls(defaultNulls)).toList(),
-            contract.listNotNullRules(session.snapshot.schema()));
+    plan = RulePlan.ofContract(session, contract, defaultNulls);
   }
 
   RuleReport.Check checkContract() {
@@ -112,46 +107,12 @@ final class ContractChecker {
     return rule.maxViolations().resolveRowCount(plan.countSelectedRows(rule));
   }
 
-  /** Returns the tally of each item. Items with the same LHS share their shuffles. */
+  /** Returns the tally of each item. */
   private List<Tally> countViolations(List<Candidate> items) {
     if (items.isEmpty() || session.rowCount <= 1) {
       return Collections.nCopies(items.size(), Tally.EMPTY);
     }
-    Map<List<Integer>, List<Integer>> itemIndexesByLhs = new LinkedHashMap<>();
-    for (int i = 0; i < items.size(); i++) {
-      // A joint RHS shares no shuffle, so its key is negative and unique.
-      List<Integer> key =
-          items.get(i).jointRhs()
-              ? List.of(~i)
-              : Arrays.stream(items.get(i).lhs()).boxed().toList();
-      itemIndexesByLhs.computeIfAbsent(key, _ -> new ArrayList<>()).add(i);
-    }
-    List<List<Integer>> itemIndexLists = List.copyOf(itemIndexesByLhs.values());
-    List<Candidate> candidates =
-        itemIndexLists.stream()
-            .map(indexes ->
-                indexes.size() == 1
-                    ? items.get(indexes.getFirst())
-                    : new Candidate(
-                        items.get(indexes.getFirst()).lhs(),
-                        indexes.stream()
-                            .mapToInt(i -> items.get(i).rhs()[0])
-                            .distinct()
-                            .sorted()
-                            .toArray()))
-            .toList();
-    int[] columns =
-        items.stream().flatMapToInt(item -> Arrays.stream(item.listColumns())).distinct().toArray();
-    List<List<Tally>> counted =
-        new RuleCounter(session, columns, memoryBytes).countViolations(candidates, 1);
-    Tally[] tallies = new Tally[items.size()];
-    for (int c = 0; c < candidates.size(); c++) {
-      for (int i : itemIndexLists.get(c)) {
-        tallies[i] =
-            counted.get(c).get(Arrays.binarySearch(candidates.get(c).rhs(), items.get(i).rhs()[0]));
-      }
-    }
-    return List.of(tallies);
+    return RuleCounter.create(session, items, memoryBytes).countItems(items, 1);
   }
 
   /** Returns a row that would be kept, and one that conflicts with it. */

@@ -20,6 +20,8 @@ final class GroupRowCollector {
 
   private static final int MAX_REPLY_BYTES = 32 << 20;
 
+  private static final int GROUP_OVERHEAD_BYTES = 112;
+
   private final ClusterSession session;
   private final Candidate item;
   private final ListingOptions listing;
@@ -34,6 +36,12 @@ final class GroupRowCollector {
     this.listing = listing;
     this.memoryBytes = memoryBytes;
     order = new RowOrder(session.snapshot);
+  }
+
+  /** Returns how many groups of {@code item} fit {@code memoryBytes}. */
+  static long computeGroupCapacity(Candidate item, long memoryBytes) {
+    return Math.max(
+        1, memoryBytes / (GROUP_OVERHEAD_BYTES + 2L * Long.BYTES * item.listColumns().length));
   }
 
   /**

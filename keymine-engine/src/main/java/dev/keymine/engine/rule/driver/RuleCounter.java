@@ -18,7 +18,9 @@ import dev.keymine.kernel.record.ShuffleKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -52,6 +54,53 @@ final class RuleCounter {
   <T, R> List<R> mapOnSlots(List<T> inputs, BiFunction<Shuffler, T, R> function) {
     return ShuffleSlots.mapConcurrently(
         inputs, shuffler.countConcurrentShuffles(), input -> function.apply(shuffler, input));
+  }
+
+  /** Prepares for {@code candidates}, which must not be empty. */
+  static RuleCounter create(ClusterSession session, List<Candidate> candidates, long memoryBytes) {
+    int[] columnIndexes =
+        candidates.stream()
+            .flatMapToInt(candidate -> Arrays.stream(candidate.listColumns()))
+            .distinct()
+            .toArray();
+    return new RuleCounter(session, columnIndexes, memoryBytes);
+  }
+
+  /** Returns the tally of each item, which has one RHS. Those of one LHS share their shuffles. */
+  List<Tally> countItems(List<Candidate> items, int groupLimit) {
+    Map<List<Integer>, List<Integer>> itemIndexesByLhs = new LinkedHashMap<>();
+    for (int i = 0; i < items.size(); i++) {
+      // A joint RHS shares no shuffle, so its key is negative and unique.
+      List<Integer> key =
+          items.get(i).jointRhs()
+              ? List.of(~i)
+              : Arrays.stream(items.get(i).lhs()).boxed().toList();
+      itemIndexesByLhs.computeIfAbsent(key, _ -> new ArrayList<>()).add(i);
+    }
+    List<List<Integer>> itemIndexLists = List.copyOf(itemIndexesByLhs.values());
+    List<Candidate> candidates =
+        itemIndexLists.stream()
+            .map(indexes ->
+                indexes.size() == 1
+                    ? items.get(indexes.getFirst())
+                    : new Candidate(
+                        items.get(indexes.getFirst()).lhs(),
+                        indexes.stream()
+                            .mapToInt(i -> items.get(i).rhs()[0])
+                            .distinct()
+                            .sorted()
+                            .toArray()))
+            .toList();
+
+    List<List<Tally>> counted = countViolations(candidates, groupLimit);
+    Tally[] tallies = new Tally[items.size()];
+    for (int c = 0; c < candidates.size(); c++) {
+      for (int i : itemIndexLists.get(c)) {
+        tallies[i] =
+            counted.get(c).get(Arrays.binarySearch(candidates.get(c).rhs(), items.get(i).rhs()[0]));
+      }
+    }
+    return List.of(tallies);
   }
 
   /** Returns the tallies by candidate and RHS, each with up to {@code groupLimit} groups. */

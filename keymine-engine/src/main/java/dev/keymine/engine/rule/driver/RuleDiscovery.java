@@ -13,7 +13,6 @@ import dev.keymine.lattice.ProfileResult;
 import dev.keymine.lattice.RealRules;
 import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 
@@ -75,12 +74,7 @@ public final class RuleDiscovery {
 
   private static List<List<Tally>> countViolations(
       ClusterSession session, List<Candidate> candidates) {
-    int[] columnIndexes =
-        candidates.stream()
-            .flatMapToInt(candidate -> Arrays.stream(candidate.listColumns()))
-            .distinct()
-            .toArray();
-    return new RuleCounter(session, columnIndexes, COUNTER_MEMORY_BYTES)
+    return RuleCounter.create(session, candidates, COUNTER_MEMORY_BYTES)
         .countViolations(candidates, 0);
   }
 }

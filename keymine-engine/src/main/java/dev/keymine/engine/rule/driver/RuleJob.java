@@ -178,6 +178,9 @@ public final class RuleJob implements JobKind<RuleOutcome> {
       return () -> joiner.describeJoin(join);
     } else if (task.inclusions() instanceof RuleTask.Inclusions(var search, var maxError)) {
       return new ForeignKeyFinder(session, snapshots, search, maxError)::findInclusions;
+    } else if (task.listing().listsContract()) {
+      return new ContractLister(session, defaultNulls, memoryBytes, rowOutput, foreignKeys)
+          ::writeViolations;
     } else if (task.contract() != null) {
       ContractChecker checker =
           new ContractChecker(session, task.contract(), defaultNulls, memoryBytes);

@@ -1,11 +1,13 @@
 package dev.keymine.engine.rule.driver;
 
+import dev.keymine.api.Contract;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.Rule;
 import dev.keymine.api.RuleSettings;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.rule.protocol.Candidate;
+import dev.keymine.engine.rule.protocol.CountViolations;
 import dev.keymine.engine.scope.AddScopes;
 import dev.keymine.engine.scope.EvaluateConditions;
 import dev.keymine.engine.scope.RowScope;
@@ -46,6 +48,31 @@ final class RulePlan {
     this.notNullRules = notNullRules;
     schema = session.snapshot.schema();
     session.table.setExtension(this::addScopes);
+  }
+
+  static RulePlan ofContract(
+      ClusterSession session, Contract contract, RuleSettings.NullMode defaultNulls) {
+    return new RulePlan(
+        session,
+        contract.rules().stream().map(rule -> rule.withDefaultNulls(defaultNulls)).toList(),
+        contract.listNotNullRules(session.snapshot.schema()));
+  }
+
+  /**
+   * Returns the rows with a NULL as one group of {@link #resolveNullRule}, of which none is kept.
+   */
+  CountViolations.Tally tallyNullRows(Rule notNullRule) {
+    return CountViolations.Tally.ofGroup(
+        new CountViolations.Group(
+            new long[] {RowScope.INCLUDED_CODE},
+            countNullRows(notNullRule),
+            0,
+            new long[0],
+            new long[0]));
+  }
+
+  Candidate resolveNullRule(Rule notNullRule) {
+    return new Candidate(findNullScopeColumn(notNullRule), new int[] {Candidate.KEY});
   }
 
   /** Returns a key or a dependency as a candidate with an ascending LHS and one RHS. */
