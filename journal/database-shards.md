@@ -36,4 +36,29 @@ An idle session loses the lock after 2 s, and the attempt is then repeated.
 - **MariaDB's weights are not its equality in collations of several levels.** In all 92 `uca1400_*nopad_ai_cs` collations of 10.11, `STRCMP` takes `a` and `ä` or `ß` and `ss` for equal, and `WEIGHT_STRING` does not. The first guess was
   that only padding is a problem there. All of MariaDB's collations of several levels are now refused, 278 of 449. MySQL 9.6 matches in all its 127 collations of the four character sets, on 250 texts.
 - **`GROUP_CONCAT` is no reference in MySQL 9.6.** With it, `GROUP BY` put two NULLs of a `TIME` column into two groups, and separated `ß` from `ss` in a `CHAR` column. Plain `GROUP BY`, `=` and a unique index agree with Keymine.
+- A worker that received SIGTERM did not wait for the only copy of a spool, since the hand-over looked only at uploaded files.
 - A grant for a MySQL database covered `?table=other_database.t`, since a schema is a database there.
+
+## The lock timeouts
+
+Most failed attempts are such deadlocks, so waiting longer only stops the writers. One run of 20 s each, on PostgreSQL, with 3 cores of a machine at a load average above 50:
+
+| Timeouts | 4 writers | 16 writers |
+|---|---|---|
+| A cycle of 25, 25, 50, 25, 100, 25 and 400 ms | 27 snapshots | The first after 62 s |
+| 10 ms; 80 ms in every 8th attempt, and 400 ms in every 32nd (chosen) | 46 snapshots | The first after 65 s |
+
+Why both runs with 16 writers succeeded after about a minute is not known. The likely model is that the locks arrive further apart than a move takes, so each writer stops at its first or its second
+shard with equal chance, and an attempt succeeds with a probability of 2^-writers.
+
+Not built: on PostgreSQL, a lock request that is only queued already stops new writers. If `pg_locks` shows the same holders, none of them prepared, before a shard's snapshot and after those of all shards, no transaction
+was half committed, and the blocked writers are harmless. That proof needs every way past the queue excluded: a write directly to a partition, a waiter for a stronger lock, and the deadlock detector's reordering.
+
+## Speed
+
+[Performance](../docs/performance.md#database-shards) has the figures. On PostgreSQL, Keymine used 21 s of CPU for 10 million rows, and 16 s for the same rows as CSV, so the gain is on the server's side or from overlap, and small.
+MySQL is 13% slower than an export. Without TLS it took 10.2 s instead of 10.8 s. Its profile is flat: LZ4 compression has 13% of the samples, and the driver's field lookup 7%.
+
+## Not tested
+
+PostgreSQL other than 15, MySQL other than 9.6, Galera, group replication, verified TLS, poolers, and more than four shards.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.api.snapshot.Upload;
 import dev.keymine.cli.cluster.ClusterSettings;
 import dev.keymine.cli.cluster.LocalCluster;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
 import dev.keymine.client.ClientConfig;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.Futures;
@@ -13,6 +15,7 @@ import dev.keymine.testsupport.Conditions;
 import dev.keymine.testsupport.DatabaseServer.Product;
 import dev.keymine.testsupport.DatabaseShards;
 import dev.keymine.testsupport.Ports;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -176,6 +179,23 @@ class DatabaseClusterTest {
             script)
         .assertSuccess();
     assertThat(Files.readAllLines(script)).hasSize(2).allMatch(line -> line.startsWith("DELETE"));
+    String listingId =
+        fixture
+            .runCommand("job", "list", "--json")
+            .parseOutput()
+            .getObjects("jobs")
+            .getFirst()
+            .getString("id");
+    ByteArrayOutputStream download = new ByteArrayOutputStream();
+    new ApiClient(fixture.config(), Conditions.TIMEOUT, _ -> {})
+        .downloadResponse(
+            ApiRequest.create("GET", "jobs", listingId, "violations")
+                .withParameter("format", "sql"),
+            download);
+    assertThat(script).hasBinaryContent(download.toByteArray());
+    Files.delete(script);
+    fixture.runCommand("job", "result", listingId, "--output", script).assertSuccess();
+    assertThat(script).hasBinaryContent(download.toByteArray());
     fixture.runCommand("snapshot", "delete", name).assertSuccess();
     String position =
         snapshot.getObject("database").getObjects("shards").getLast().getString("log_position");

@@ -47,9 +47,6 @@ import java.util.stream.IntStream;
  * job. journal/database-shards.md explains the locks.
  */
 final class DatabaseTable implements Connector {
-  /** The attempts cycle through these. A long one outlasts slow writers, and delays all others. */
-  private static final List<Long> LOCK_TIMEOUTS_MILLIS =
-      List.of(25L, 25L, 50L, 25L, 100L, 25L, 400L);
 
   /** Writers run for at least this many times as long as a failed attempt has stopped them. */
   private static final int MIN_PAUSE_FACTOR = 2;
@@ -198,7 +195,7 @@ final class DatabaseTable implements Connector {
     for (int i = 0; ; i++) {
       int attemptIndex = i;
       long startNanos = System.nanoTime();
-      long timeoutMillis = LOCK_TIMEOUTS_MILLIS.get(i % LOCK_TIMEOUTS_MILLIS.size());
+      long timeoutMillis = selectLockTimeoutMillis(i);
       List<Outcome> begun =
           callReaders(
               readers,
@@ -221,6 +218,11 @@ final class DatabaseTable implements Connector {
               * (MIN_PAUSE_FACTOR + ThreadLocalRandom.current().nextDouble());
       Futures.sleep(Duration.ofNanos(Math.min((long) pauseNanos, MAX_PAUSE.toNanos())));
     }
+  }
+
+  /** Most timeouts are deadlocks, which no wait resolves. A long one outlasts slow writers. */
+  private static long selectLockTimeoutMillis(int attemptIndex) {
+    return attemptIndex % 32 == 15 ? 400 : attemptIndex % 8 == 3 ? 80 : 10;
   }
 
   /** A standby has another identity than its primary, so only its rows show that it is a copy. */
