@@ -26,7 +26,7 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.search.fingerprint.worker.FingerprintOperators;
 import dev.keymine.engine.search.level.worker.CandidateOperators;
 import dev.keymine.engine.search.level.worker.MinorityRowOperators;
-import dev.keymine.engine.search.region.worker.GroupMeasurer;
+import dev.keymine.engine.search.region.worker.CellMeasurer;
 import dev.keymine.engine.search.region.worker.RegionOperators;
 import dev.keymine.engine.search.witness.worker.WitnessOperators;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
@@ -93,7 +93,7 @@ public final class WorkerEngine implements AutoCloseable {
     new WitnessOperators(context, shuffles).registerHandlers(router);
     new CandidateOperators(context).registerHandlers(router);
     new MinorityRowOperators(context, shuffles).registerHandlers(router);
-    new GroupMeasurer(context, shuffles).registerHandlers(router);
+    new CellMeasurer(context, shuffles).registerHandlers(router);
     new CountOperators(context, shuffles).registerHandlers(router);
     new SampleOperators(context, shuffles).registerHandlers(router);
     new RegionOperators(context, baselines).registerHandlers(router);

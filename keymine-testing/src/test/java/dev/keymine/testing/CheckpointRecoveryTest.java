@@ -219,7 +219,7 @@ class CheckpointRecoveryTest {
       return cluster.network.deliverMessage(message);
     });
 
-    assertThat(runSuccessor()).doesNotContainKey("heavy_splits");
+    assertThat(runSuccessor()).doesNotContainKey("cells");
     assertThat(filterCounts).contains(1);
   }
 

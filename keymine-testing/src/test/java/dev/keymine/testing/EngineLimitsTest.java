@@ -70,9 +70,10 @@ class EngineLimitsTest {
     assertThat(received.getMax())
         .isLessThanOrEqualTo((long) (1.5 * received.getSum() / workerCount));
     assertThat(outcome.statistics().counters().get("wide_shuffles")).isPositive();
-    // A single heavy column is the least selective one, so it is never a pivot.
-    assertThat(outcome.statistics().counters().containsKey("heavy_splits"))
-        .isEqualTo(!options.contains("0.9"));
+    // A single heavy column is the least selective one, so it is never a pivot. The values of the
+    // last two tables are small beside what a worker receives for all pivots.
+    assertThat(outcome.statistics().counters().containsKey("cells"))
+        .isEqualTo(options.contains("0.3"));
   }
 
   @ParameterizedTest

@@ -63,6 +63,10 @@ record EngineScenario(
     int sampleRowCount = chooseElement(random, 1, 8, 32, 128, defaults.sampleRowCount());
     int batchSize = chooseElement(random, 1, 3, 16, defaults.maxBatchSize());
     int witnessBudget = chooseElement(random, 1, 2, 16, defaults.witnessBudget());
+    long maxWaveBytes =
+        chooseElement(
+            random, 16 * scale, 64 * scale, 256 * scale, 2048 * scale, defaults.maxWaveBytes());
+    long minHeavyRowCount = chooseElement(random, 2L, 4L, 16L, defaults.minHeavyRowCount());
     SearchConfig search =
         SearchConfig.builder()
             .setSampleRowCount(sampleRowCount)
@@ -70,15 +74,10 @@ record EngineScenario(
             .setMaxBatchSize(batchSize)
             .setMaxRegionItemCount(batchSize == 3 ? 64 * scale : defaults.maxRegionItemCount())
             .setWitnessBudget(witnessBudget)
-            .setMaxWaveBytes(
-                chooseElement(
-                    random,
-                    16 * scale,
-                    64 * scale,
-                    256 * scale,
-                    2048 * scale,
-                    defaults.maxWaveBytes()))
-            .setMinHeavyRowCount(chooseElement(random, 2L, 4L, 16L, defaults.minHeavyRowCount()))
+            .setMaxWaveBytes(maxWaveBytes)
+            .setMinHeavyRowCount(minHeavyRowCount)
+            .setMaxGroupRowCount(
+                minHeavyRowCount <= 16 ? 4 * minHeavyRowCount : defaults.maxGroupRowCount())
             .setMinNearRuleRowCount(sampleRowCount == 8 ? defaults.minNearRuleRowCount() : 0)
             .setMaxConflictCount(chooseElement(random, 1, 4, defaults.maxConflictCount()))
             .setMinPilotBytes(chooseElement(random, 1L, 256L, defaults.minPilotBytes()))
@@ -120,6 +119,7 @@ record EngineScenario(
         .setWitnessBudget(256)
         .setMaxWaveBytes(256 << 10)
         .setMinHeavyRowCount(64)
+        .setMaxGroupRowCount(4096)
         .setMaxConflictCount(256)
         .setMinPilotBytes(64 << 10)
         .setShuffleMode(mode)

@@ -168,6 +168,7 @@ class FaultPropertyTest {
                 .setSampleRowCount(64)
                 .setMinPilotBytes(1)
                 .setMinHeavyRowCount(16)
+                .setMaxGroupRowCount(64)
                 .setMaxWaveBytes(512)
                 .setCheckpointInterval(Duration.ZERO)
                 .setShuffleMode(SearchConfig.ShuffleMode.WIDE)

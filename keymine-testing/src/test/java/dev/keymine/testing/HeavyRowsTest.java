@@ -15,7 +15,6 @@ import dev.keymine.engine.job.RuleOutcome;
 import dev.keymine.engine.rule.driver.RuleJob;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +44,6 @@ class HeavyRowsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "H28", message = "wide shuffles")
   void needsNoShuffleForEachSubsetOfNullColumnsBesideLowCardinalityColumns() throws IOException {
     assertShuffleCountIsLinear(/* independentNullShare= */ 0.05, /* categoryColumnCount= */ 5);
   }
@@ -101,7 +99,7 @@ class HeavyRowsTest {
           SearchConfig config =
               SearchConfig.builder()
                   .setSampleRowCount(chooseElement(random, 32, 128))
-                  .setMinHeavyRowCount(4)
+                  .setMaxGroupRowCount(60)
                   .setShuffleMode(SearchConfig.ShuffleMode.WIDE)
                   .setMaxBatchSize(chooseElement(random, 1, 1 << 22))
                   .setForcesNewRowChecks(true)

@@ -39,8 +39,7 @@ class NextNightMutantsTest {
         "(unmatched.poll() == null && false)"),
     DROPS_OLD_ROWS_OF_HIGHEST_CODE(
         "incremental/worker/KeyLister", "> query.maxOldCodes", ">= query.maxOldCodes"),
-    SPREADS_NEW_ROWS_TO_ONE_REDUCER(
-        "incremental/worker/ScopedRows", "rowIds.forEach", "rowIds.stream().limit(1).forEach"),
+    PAIRS_NEW_ROWS_WITH_ONE_PART("shuffle/driver/BlockDesign", "j < otherCount", "j < 1"),
     IGNORES_LOST_SETS_IN_CHECKS(
         "search/state/PairScope",
         "selectRefutingSets\\(lostSets, item\\)\\[0].length == 0",

@@ -274,6 +274,7 @@ class RewrittenFilesTest {
           SearchConfig.builder()
               .setSampleRowCount(chooseElement(random, 16, 64))
               .setMinHeavyRowCount(1)
+              .setMaxGroupRowCount(24)
               .setShuffleMode(mode)
               .setValidation(
                   new RoundLimits(

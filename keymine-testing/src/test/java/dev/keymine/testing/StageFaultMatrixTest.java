@@ -61,7 +61,7 @@ class StageFaultMatrixTest {
   /** A path of the search, and the counters that show that a job has taken it. */
   private enum Workload {
     LARGE_TABLE(Map.of("bands", 2L, "compacted_ranges", 1L, "result_regions", 2L)),
-    HEAVY_VALUES(Map.of("heavy_splits", 1L)),
+    HEAVY_VALUES(Map.of("heavy_splits", 1L, "block_shuffles", 1L)),
     LONG_JOB(Map.of("copied_segments", 1L, "later_tasks", 1L)),
     NEAR_RULE(Map.of("deviant_rows", 1L, "projected_routes", 1L)),
     HEAVY_CONSTANTS(Map.of("constant_heavy_parts", 1L));
@@ -85,7 +85,7 @@ class StageFaultMatrixTest {
                 .setMaxRegionItemCount(1)
                 .build();
         case HEAVY_VALUES, HEAVY_CONSTANTS ->
-            builder.setSampleRowCount(128).setMinHeavyRowCount(16).build();
+            builder.setSampleRowCount(128).setMinHeavyRowCount(16).setMaxGroupRowCount(40).build();
         case NEAR_RULE -> builder.setShortJobWorkPerThread(0).setMinPilotBytes(1).build();
         case LONG_JOB -> builder.build();
       };
@@ -155,9 +155,10 @@ class StageFaultMatrixTest {
    * pivots have candidates that no sample refutes.
    */
   private static Stream<String> listHeavyConstantValues(int rowIndex, SplittableRandom random) {
-    int first = rowIndex % 2 * random.nextInt(40);
-    int second = rowIndex % 2 * random.nextInt(40);
-    return IntStream.of(first, second, (first + second) % 40).mapToObj(Integer::toString);
+    int first = random.nextInt(40);
+    int second = random.nextInt(40);
+    return IntStream.of(first, second, (first + second) % 40)
+        .mapToObj(value -> Integer.toString(rowIndex % 2 * (value + 1)));
   }
 
   /** The first value determines the second, except in row 0, whose other values are its own. */

@@ -54,7 +54,7 @@ class StragglerTest {
       AtomicBoolean lost = new AtomicBoolean();
       cluster.network.setInterceptor(message -> {
         if (message.request() instanceof LoadTask load) {
-          rangesByTask.put(load.taskId(), List.of(load.stageId(), (long) load.startRange()));
+          rangesByTask.put(load.taskId(), List.of(load.stageId(), (long) load.rangeBounds()[0]));
         }
         if (!(message.request() instanceof ValidateRows request)
             || !cluster.getPhase().equals("search")) {

@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
  * @param maxWaveBytes the most record bytes of a wave, or of a task of several ranges
  * @param minHeavyRowCount a value with fewer rows is never heavy
  * @param minNearRuleRowCount a smaller table leaves its nearly true rules to the pivots
+ * @param maxGroupRowCount a value of a region's route with more rows is always heavy
  * @param maxConflictCount the most conflicting fingerprints of a narrow shuffle that are all
  *     followed up
  * @param minPilotBytes a shuffle of this size tries a small wave first
@@ -41,6 +42,7 @@ public record SearchConfig(
     long maxWaveBytes,
     long minHeavyRowCount,
     long minNearRuleRowCount,
+    long maxGroupRowCount,
     int maxConflictCount,
     long minPilotBytes,
     ShuffleMode shuffleMode,
@@ -64,6 +66,7 @@ public record SearchConfig(
               .setMaxWaveBytes(2 << 20)
               .setMinHeavyRowCount(256)
               .setMinNearRuleRowCount(0)
+              .setMaxGroupRowCount(1 << 13)
               .setMinPilotBytes(16 << 10)
               .setShuffleMode(ShuffleMode.WIDE)
               .setCheckpointInterval(Duration.ofMillis(200))
@@ -102,6 +105,7 @@ public record SearchConfig(
     private long maxWaveBytes = 1L << 30;
     private long minHeavyRowCount = 1 << 14;
     private long minNearRuleRowCount = 1 << 16;
+    private long maxGroupRowCount = Long.MAX_VALUE;
     private int maxConflictCount = 1 << 14;
     private long minPilotBytes = 64 << 20;
     private ShuffleMode shuffleMode = ShuffleMode.CHEAPEST;
@@ -161,6 +165,11 @@ public record SearchConfig(
 
     public Builder setMinNearRuleRowCount(long minNearRuleRowCount) {
       this.minNearRuleRowCount = minNearRuleRowCount;
+      return this;
+    }
+
+    public Builder setMaxGroupRowCount(long maxGroupRowCount) {
+      this.maxGroupRowCount = maxGroupRowCount;
       return this;
     }
 
@@ -235,6 +244,7 @@ public record SearchConfig(
           maxWaveBytes,
           minHeavyRowCount,
           minNearRuleRowCount,
+          maxGroupRowCount,
           maxConflictCount,
           minPilotBytes,
           shuffleMode,

@@ -67,7 +67,8 @@ class MemoryFairnessTest {
             .transport()
             .call(
                 WORKER_ID,
-                new LoadTask(tag, 1, new long[0], 0, List.of(), 0, 0, recordBytes, List.of()));
+                new LoadTask(
+                    tag, 1, new long[0], 0, List.of(), new int[0], recordBytes, List.of()));
         tags.add(tag);
       } catch (KeymineException e) {
         assertThat(e.getCode()).isEqualTo(ErrorCode.MEMORY_EXHAUSTED);

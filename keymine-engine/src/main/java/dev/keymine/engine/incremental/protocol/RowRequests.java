@@ -14,11 +14,8 @@ public final class RowRequests {
   /**
    * Executes {@code request} on the rows of {@code scope}. The receipt's skipped rows make up the
    * difference to the shards' rows.
-   *
-   * @param spreadsRows whether to ignore the key: old rows go to any range, and new rows to all. No
-   *     task may then have two ranges.
    */
-  public record PackScopedRows(JobTag tag, PackRows request, NewRowScope scope, boolean spreadsRows)
+  public record PackScopedRows(JobTag tag, PackRows request, NewRowScope scope)
       implements Request<PackRows.Receipt> {}
 
   /**

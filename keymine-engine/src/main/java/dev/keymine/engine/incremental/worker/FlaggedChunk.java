@@ -22,9 +22,6 @@ final class FlaggedChunk implements EncodedShard {
   private final Chunk source;
   private final long firstRowId;
 
-  /** 0 if all rows have {@link #firstRowId}, and otherwise 1. */
-  private final int rowIdStep;
-
   /** The indexes in the source of the rows of this view, or null for all. */
   private final @Nullable BitSet selectedRows;
 
@@ -35,10 +32,9 @@ final class FlaggedChunk implements EncodedShard {
   private volatile WeakReference<int[]> cachedSourceRows = new WeakReference<>(null);
 
   private FlaggedChunk(
-      Chunk source, long firstRowId, int rowIdStep, BitSet newRows, @Nullable BitSet selectedRows) {
+      Chunk source, long firstRowId, BitSet newRows, @Nullable BitSet selectedRows) {
     this.source = source;
     this.firstRowId = firstRowId;
-    this.rowIdStep = rowIdStep;
     this.newRows = newRows;
     this.selectedRows = selectedRows;
     rowCount = selectedRows == null ? source.getRowCount() : selectedRows.cardinality();
@@ -52,7 +48,7 @@ final class FlaggedChunk implements EncodedShard {
       long firstRowId = NewRows.createRowId(chunk.shardIndex(), firstRows[flagged.size()]);
       flagged.add(
           new FlaggedChunk(
-              chunk, firstRowId, 1, newRows.selectRange(firstRowId, chunk.getRowCount()), null));
+              chunk, firstRowId, newRows.selectRange(firstRowId, chunk.getRowCount()), null));
     }
     return flagged;
   }
@@ -71,20 +67,7 @@ final class FlaggedChunk implements EncodedShard {
     }
     BitSet selected = BitSet.valueOf(words);
     selected.or(newRows);
-    return new FlaggedChunk(source, firstRowId, 1, newRows, selected);
-  }
-
-  FlaggedChunk selectOldRows() {
-    BitSet oldRows = new BitSet();
-    oldRows.set(0, source.getRowCount());
-    oldRows.and(selectedRows == null ? oldRows : selectedRows);
-    oldRows.andNot(newRows);
-    return newRows.isEmpty() ? this : new FlaggedChunk(source, firstRowId, 1, newRows, oldRows);
-  }
-
-  /** Returns the new rows, all with the id {@code rowId}. */
-  FlaggedChunk selectNewRows(long rowId) {
-    return new FlaggedChunk(source, rowId, 0, newRows, newRows);
+    return new FlaggedChunk(source, firstRowId, newRows, selected);
   }
 
   Chunk toChunk() {
@@ -145,9 +128,7 @@ final class FlaggedChunk implements EncodedShard {
     }
     for (int i = 0; i < count; i++) {
       codes[i] =
-          columnIndex == NewRows.ID_COLUMN
-              ? firstRowId + (long) rowIdStep * rows[i]
-              : newRows.get(rows[i]) ? 1 : 0;
+          columnIndex == NewRows.ID_COLUMN ? firstRowId + rows[i] : newRows.get(rows[i]) ? 1 : 0;
     }
   }
 }

@@ -10,7 +10,6 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.protocol.PackRows;
-import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
@@ -62,25 +61,10 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
         shuffles.listChunks(request.tag(), request.encodingId(), request.shardIndexes());
     Compute compute = context.getCompute(request.tag());
     List<Chunk> selected =
-        scoped.spreadsRows()
-            ? ScopedRows.spreadRows(chunks, request, scoped.scope(), compute)
-            : ScopedRows.selectRows(
-                chunks, request.streams().getFirst().key(), scoped.scope(), compute);
+        ScopedRows.selectRows(chunks, request.streams().getFirst().key(), scoped.scope(), compute);
     return shuffles
-        .packChunks(scoped.spreadsRows() ? routeByRowId(request) : request, selected)
+        .packChunks(request, selected)
         .addSkippedRows(Chunk.countRows(chunks) - Chunk.countRows(selected));
-  }
-
-  private static PackRows routeByRowId(PackRows request) {
-    StreamPlan stream = request.streams().getFirst();
-    return request.withStreams(
-        List.of(
-            new StreamPlan(
-                ScopedRows.SPREADING_KEY,
-                stream.layout(),
-                stream.scope(),
-                /* nullsDistinct= */ false,
-                null)));
   }
 
   private PackRows.Receipt packChangedShards(RowRequests.PackChangedShards changed) {

@@ -46,6 +46,30 @@ public record Frequencies(
         pairCount);
   }
 
+  /** Returns the sum of {@code weights} for each value, at its first row, and 0 at the others. */
+  public double[] sumByValue(double[] weights) {
+    double[] sums = weights.clone();
+    for (int row = sums.length - 1; row >= 0; row--) {
+      if (previousRows[row] >= 0) {
+        sums[previousRows[row]] += sums[row];
+        sums[row] = 0;
+      }
+    }
+    return sums;
+  }
+
+  /** Returns, by row, the number of rows with its value. */
+  public int[] countEqualRows() {
+    int[] counts = new int[previousRows.length];
+    for (int row = counts.length - 1; row >= 0; row--) {
+      counts[row] = Math.max(counts[row], occurrences[row] + 1);
+      if (previousRows[row] >= 0) {
+        counts[previousRows[row]] = counts[row];
+      }
+    }
+    return counts;
+  }
+
   /** Returns -log2 of the chance that two rows agree; finite even if no two sampled rows do. */
   public double getSelectivityBits() {
     double rowCount = previousRows.length;

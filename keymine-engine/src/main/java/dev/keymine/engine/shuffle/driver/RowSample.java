@@ -3,7 +3,6 @@ package dev.keymine.engine.shuffle.driver;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.runtime.ScratchFile;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
-import dev.keymine.engine.shuffle.protocol.FrequentTuples;
 import dev.keymine.engine.shuffle.protocol.SampleRows;
 import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.kernel.record.ShuffleKey;
@@ -20,9 +19,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +37,8 @@ public final class RowSample implements CodeSource {
   /** A bucket with this many sampled rows more than expected holds a frequent value. */
   private static final int MIN_SIGNIFICANT_ROW_COUNT = 8;
 
-  /** Each request to a sender carries the codes of all {@link FrequentTuples}. */
-  private static final int MAX_TUPLE_CODE_COUNT = 1 << 14;
+  /** Values of this share of the limit are heavy if together they overfill a bucket. */
+  private static final double MIN_COLLIDING_SHARE = 0.25;
 
   /** By table column, the {@code rowCount} uniform rows, and then the pairs of adjacent rows. */
   private final IntFunction<long[]> codesByColumn;
@@ -236,6 +234,11 @@ public final class RowSample implements CodeSource {
 
   /** Returns a few thousand of the sampled rows that pass {@code scope}. */
   public RowSample selectRows(List<BucketFilter> scope) {
+    return selectRows(scope, MIN_ROW_COUNT);
+  }
+
+  /** Returns at most {@code maxRowCount} of the sampled rows that pass {@code scope}. */
+  public RowSample selectRows(List<BucketFilter> scope, int maxRowCount) {
     boolean[] excluded =
         findExcludedRows(
             new ShuffleKey(new int[0], new int[0], 0, 0),
@@ -243,7 +246,7 @@ public final class RowSample implements CodeSource {
             /* nullsDistinct= */ false,
             new long[rowCount]);
     int[] rows = IntStream.range(0, rowCount).filter(row -> !excluded[row]).toArray();
-    int stride = 1 + rows.length / MIN_ROW_COUNT;
+    int stride = 1 + rows.length / maxRowCount;
     long[][] selected = new long[session.table.getEncoding().columns().size()][];
     for (int column : sampledColumnIndexes) {
       long[] codes = readColumn(column);
@@ -255,35 +258,42 @@ public final class RowSample implements CodeSource {
   }
 
   /**
-   * Returns the most frequent of the repeated tuples in the columns of {@code key}, or null if
-   * those have at most half of the rows.
+   * Returns the keys under {@code valueKey} without which no frequent values give a bucket of
+   * {@code routeKey} more than {@code rowLimit} rows. Both keys have the same columns.
+   *
+   * @param selectsKey tests a route key; the values that it rejects are never heavy
    */
-  public @Nullable FrequentTuples findFrequentTuples(ShuffleKey key) {
+  public long[] findHeavyKeys(
+      ShuffleKey valueKey,
+      ShuffleKey routeKey,
+      List<BucketFilter> scope,
+      int bucketCount,
+      LongPredicate selectsKey,
+      double rowLimit) {
+    long[] values = new long[rowCount];
+    boolean[] excluded = findExcludedRows(valueKey, scope, session.options.nullsDistinct(), values);
+    Frequencies frequencies = Frequencies.countValues(values, excluded);
+    int[] counts = frequencies.countEqualRows();
     long[] keys = new long[rowCount];
-    key.computeKeys(this, keys, null);
-    List<List<Integer>> groups =
-        IntStream.range(0, rowCount)
-            .boxed()
-            .collect(Collectors.groupingBy(row -> keys[row]))
-            .values()
-            .stream()
-            .filter(rows -> rows.size() > FrequentTuples.KEPT_ROW_COUNT)
-            .sorted(Comparator.comparingInt(rows -> -rows.size()))
-            .limit(Math.ceilDiv(MAX_TUPLE_CODE_COUNT, key.columnIndexes().length))
-            .sorted(Comparator.comparingLong(rows -> keys[rows.getFirst()]))
-            .toList();
-    if (groups.stream().mapToInt(List::size).sum() <= rowCount / 2) {
-      return null;
+    routeKey.computeKeys(this, keys, null);
+    double scale = (double) session.rowCount / Math.max(1, rowCount);
+    double[] bucketRowCounts = new double[bucketCount];
+    LongStream.Builder heavyKeys = LongStream.builder();
+    for (int row = 0; row < rowCount; row++) {
+      double valueRowCount = counts[row] * scale;
+      // A value that was sampled once may be unique.
+      if (frequencies.occurrences()[row] == 1
+          && valueRowCount > MIN_COLLIDING_SHARE * rowLimit
+          && selectsKey.test(keys[row])) {
+        int bucket = routeKey.getBucket(keys[row], bucketCount);
+        if (bucketRowCounts[bucket] + valueRowCount > rowLimit) {
+          heavyKeys.add(values[row]);
+        } else {
+          bucketRowCounts[bucket] += valueRowCount;
+        }
+      }
     }
-    UnaryOperator<long[]> selectTuples =
-        values -> groups.stream().mapToLong(rows -> values[rows.getFirst()]).toArray();
-    return new FrequentTuples(
-        key,
-        selectTuples.apply(keys),
-        Arrays.stream(key.columnIndexes())
-            .mapToObj(this::readColumn)
-            .map(selectTuples)
-            .toArray(long[][]::new));
+    return heavyKeys.build().toArray();
   }
 
   /** Returns, by sampled row, whether a stream with this key and scope leaves it out. */
@@ -305,35 +315,28 @@ public final class RowSample implements CodeSource {
    */
   public double[] estimateBucketRowCounts(
       ShuffleKey key, List<BucketFilter> scope, int bucketCount) {
-    return estimateBucketRowCounts(key, scope, bucketCount, _ -> true, 1, null);
+    return estimateBucketRowCounts(key, scope, bucketCount, _ -> true, 1);
   }
 
   /** The same for a stream that sends the rows with a NULL in {@code key} under any NULL mode. */
   public double[] estimateBucketRowCountsWithNulls(
       ShuffleKey key, List<BucketFilter> scope, int bucketCount) {
     return estimateBucketRowCounts(
-        key, scope, /* nullsDistinct= */ false, bucketCount, _ -> true, 1, null);
+        key, scope, /* nullsDistinct= */ false, bucketCount, _ -> true, 1);
   }
 
   /**
    * The same, if only {@code otherRowShare} of the rows are sent whose key {@code selectsKey}
-   * rejects, and without the surplus rows of {@code tuples}.
+   * rejects.
    */
   public double[] estimateBucketRowCounts(
       ShuffleKey key,
       List<BucketFilter> scope,
       int bucketCount,
       LongPredicate selectsKey,
-      double otherRowShare,
-      @Nullable FrequentTuples tuples) {
+      double otherRowShare) {
     return estimateBucketRowCounts(
-        key,
-        scope,
-        session.options.nullsDistinct(),
-        bucketCount,
-        selectsKey,
-        otherRowShare,
-        tuples);
+        key, scope, session.options.nullsDistinct(), bucketCount, selectsKey, otherRowShare);
   }
 
   private double[] estimateBucketRowCounts(
@@ -342,17 +345,10 @@ public final class RowSample implements CodeSource {
       boolean nullsDistinct,
       int bucketCount,
       LongPredicate selectsKey,
-      double otherRowShare,
-      @Nullable FrequentTuples tuples) {
+      double otherRowShare) {
     long[] keys = new long[rowCount];
     boolean[] excluded = findExcludedRows(key, scope, nullsDistinct, keys);
     double scale = (double) session.rowCount / Math.max(1, rowCount);
-    if (tuples != null) {
-      // Every sender keeps its own rows of each tuple.
-      int senderCount = session.placement.getSplitsByWorker().size();
-      int keptCount = (int) Math.ceil(FrequentTuples.KEPT_ROW_COUNT * senderCount / scale);
-      tuples.flagSurplusRows(this, tuples.createCounts(), keptCount, keys, excluded);
-    }
     int[] previousRows = Frequencies.countValues(keys, excluded).previousRows();
     int[] valueRowCounts = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {

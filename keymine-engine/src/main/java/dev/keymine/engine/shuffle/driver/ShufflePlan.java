@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param wrapRequest returns a holder's request, for streams that are not simply all rows' codes
  * @param locateSplits returns the split ids by holder each time that the outputs are packed, whose
  *     rows the caller must account for; null for the whole table
+ * @param design if present, it makes the tasks, and a bucket may be in several
  */
 public record ShufflePlan(
     List<StreamPlan> streams,
@@ -26,7 +27,8 @@ public record ShufflePlan(
     int reducerCount,
     Function<PackRows, Request<PackRows.Receipt>> wrapRequest,
     @Nullable Supplier<Map<String, int[]>> locateSplits,
-    Scheduling scheduling) {
+    Scheduling scheduling,
+    @Nullable BlockDesign design) {
 
   /** How buckets become tasks. */
   public enum Scheduling {
@@ -37,10 +39,18 @@ public record ShufflePlan(
      * The first tasks are small and few, for reducers that find less the more that others have
      * found.
      */
-    SLOW_START,
+    SLOW_START
+  }
 
-    /** No task has two buckets. */
-    SINGLE_BUCKETS
+  /** Plans a shuffle in which each bucket is in one task. */
+  public ShufflePlan(
+      List<StreamPlan> streams,
+      double[] bucketBytes,
+      int reducerCount,
+      Function<PackRows, Request<PackRows.Receipt>> wrapRequest,
+      @Nullable Supplier<Map<String, int[]>> locateSplits,
+      Scheduling scheduling) {
+    this(streams, bucketBytes, reducerCount, wrapRequest, locateSplits, scheduling, null);
   }
 
   /** Plans a shuffle of codes. */
@@ -69,6 +79,6 @@ public record ShufflePlan(
     double[] selectedBytes = new double[bucketBytes.length];
     Arrays.setAll(selectedBytes, bucket -> filter.test(bucket) ? bucketBytes[bucket] : 0);
     return new ShufflePlan(
-        streams, selectedBytes, reducerCount, wrapRequest, locateSplits, scheduling);
+        streams, selectedBytes, reducerCount, wrapRequest, locateSplits, scheduling, design);
   }
 }

@@ -128,7 +128,15 @@ public final class Shuffler {
 
   /** Returns the record bytes of the largest task that every worker can hold. */
   public double getMemoryCapacityBytes() {
-    double share = canOverlapWaves() ? MEMORY_SHARE : SEQUENTIAL_MEMORY_SHARE;
+    return computeCapacityBytes(canOverlapWaves() ? MEMORY_SHARE : SEQUENTIAL_MEMORY_SHARE);
+  }
+
+  /** As {@link #getMemoryCapacityBytes}, for a task beside which a worker gets no other. */
+  public double getSingleTaskCapacityBytes() {
+    return computeCapacityBytes(SEQUENTIAL_MEMORY_SHARE);
+  }
+
+  private double computeCapacityBytes(double share) {
     return Math.min(
         MAX_CAPACITY_BYTES,
         session.workers.getMinMemoryBudget().totalBytes() * share / RecordLayout.MEMORY_FACTOR);

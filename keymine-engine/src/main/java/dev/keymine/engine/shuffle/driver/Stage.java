@@ -6,6 +6,7 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
 import dev.keymine.engine.shuffle.protocol.ReleaseLease;
 import dev.keymine.kernel.record.RecordLayout;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ public final class Stage implements AutoCloseable {
   private double admittedShare;
 
   private volatile JobLeases.@Nullable Lease lease;
+
+  /** The tasks of the plan's design. They outlast the outputs, since finished ones stay so. */
+  private @Nullable List<int[]> designedTasks;
 
   /**
    * Waits until the holders have room for the outputs. {@code rowLayout} is as in {@code PackRows}.
@@ -94,9 +98,15 @@ public final class Stage implements AutoCloseable {
     JobLeases.Lease current =
         lease != null ? lease : session.leases.openLease(id -> new ReleaseLease(session.tag, id));
     lease = current;
-    return session.statistics.measureTime(
-        "pack_microseconds",
-        () -> StageOutputs.packOutputs(session, plan, ranges, rowLayout, current));
+    StageOutputs outputs =
+        session.statistics.measureTime(
+            "pack_microseconds",
+            () -> StageOutputs.packOutputs(session, plan, ranges, rowLayout, current));
+    if (plan.design() != null && designedTasks == null) {
+      designedTasks = plan.design().designTasks(outputs.computeRangeBytes());
+    }
+    outputs.designedTasks = designedTasks;
+    return outputs;
   }
 
   /** Returns whether holders may have outputs. Thread-safe. */

@@ -9,7 +9,6 @@ import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.record.RecordLayout;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,9 @@ final class StageOutputs {
   private final long stageId;
   private final short[] rangeByBucket;
   private final List<String> relayIds;
+
+  /** If present, each of these takes the position of a range in the queue. Set before any task. */
+  @Nullable List<int[]> designedTasks;
 
   // Written only while the receipts arrive, under the lock of this object.
   private final List<LoadTask.Output> outputs = new ArrayList<>();
@@ -87,26 +89,41 @@ final class StageOutputs {
 
   /** Returns the planned bytes of each range. */
   double[] computeRangeBytes() {
-    double[] bytes = new double[recordCountsByStream[0].length];
+    double[] bytes =
+        new double[designedTasks == null ? recordCountsByStream[0].length : designedTasks.size()];
     for (int stream = 0; stream < streams.size(); stream++) {
       double recordBytes =
           streams.get(stream).equals(StreamPlan.BYTES)
               ? 1
               : streams.get(stream).layout().getPlannedBytes();
       for (int range = 0; range < bytes.length; range++) {
-        bytes[range] += recordBytes * recordCountsByStream[stream][range];
+        bytes[range] += recordBytes * countRecords(stream, getBounds(range, range + 1));
       }
     }
     return bytes;
   }
 
+  private int[] getBounds(int start, int end) {
+    return designedTasks == null ? new int[] {start, end} : designedTasks.get(start);
+  }
+
+  private long countRecords(int stream, int[] bounds) {
+    long count = 0;
+    for (int i = 0; i < bounds.length; i += 2) {
+      for (int range = bounds[i]; range < bounds[i + 1]; range++) {
+        count += recordCountsByStream[stream][range];
+      }
+    }
+    return count;
+  }
+
   /** Makes {@code workerId} pull the records of {@code task}, and keep them under {@code lease}. */
   LoadedTask loadTask(TaskQueue.Task task, String workerId, JobLeases.Lease lease) {
     long[] recordCounts = new long[streams.size()];
+    int[] bounds = getBounds(task.start(), task.end());
     long bytes = 0;
     for (int stream = 0; stream < recordCounts.length; stream++) {
-      recordCounts[stream] =
-          Arrays.stream(recordCountsByStream[stream], task.start(), task.end()).sum();
+      recordCounts[stream] = countRecords(stream, bounds);
       bytes += recordCounts[stream] * streams.get(stream).layout().getByteCount();
     }
     lease.addWorker(workerId);
@@ -118,8 +135,7 @@ final class StageOutputs {
             lease.openIds,
             stageId,
             outputs,
-            task.start(),
-            task.end(),
+            bounds,
             (long) task.bytes(),
             relayIds));
     session.statistics.countReceivedBytes(workerId, bytes);
@@ -127,7 +143,10 @@ final class StageOutputs {
         workerId,
         lease.id,
         streams,
-        bucket -> task.start() <= rangeByBucket[bucket] && rangeByBucket[bucket] < task.end(),
+        bucket ->
+            designedTasks == null
+                && task.start() <= rangeByBucket[bucket]
+                && rangeByBucket[bucket] < task.end(),
         recordCounts,
         truncated);
   }

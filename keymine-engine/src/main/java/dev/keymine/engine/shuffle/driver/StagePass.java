@@ -203,6 +203,10 @@ final class StagePass<R> {
     if (queue == null || queue.countTasks() == 1 || failure != null || needsBackup) {
       return;
     }
+    // The tasks of a design are all large, so none is overdue before one has finished.
+    if (finishedCount == 0 && stage.sizing.plan().design() != null) {
+      return;
+    }
     long nowNanos = System.nanoTime();
     double nanosPerWork = finishedWork == 0 ? 0 : (loadNanos + processNanos) / finishedWork;
     for (Attempt attempt : List.copyOf(attempts)) {

@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks of one pass over a stage. At any time, each range is in exactly one task. Not
- * thread-safe.
+ * The tasks of one pass over a stage. At any time, each range is in exactly one task. With a {@link
+ * BlockDesign}, a range here stands for one task of that design. Not thread-safe.
  */
 final class TaskQueue {
   /** In a slow start, the unfinished tasks have at most this multiple of the finished bytes. */
@@ -39,7 +39,7 @@ final class TaskQueue {
     double totalBytes = Arrays.stream(rangeBytes).sum();
     startsSlowly = sizing.startsSlowly();
     taskBytes = sizing.computeTaskBytes(totalBytes);
-    boolean joinsRanges = sizing.plan().scheduling() != ShufflePlan.Scheduling.SINGLE_BUCKETS;
+    boolean joinsRanges = sizing.plan().design() == null;
     List<Task> smallTasks = new ArrayList<>();
     List<Task> largeTasks = new ArrayList<>();
     double smallBytes = 0;

@@ -67,7 +67,7 @@ record TaskSizing(ShufflePlan plan, int holderCount, double maxTaskBytes) {
             firstBytes / MIN_RANGES_PER_TASK);
     // Two adjacent ranges together exceed the limit, so their number fits a short.
     double limitBytes =
-        plan.scheduling() == ShufflePlan.Scheduling.SINGLE_BUCKETS
+        plan.design() != null
             ? 0
             : Math.max(
                 plan.reducerCount() == 1 ? firstBytes / MIN_RANGES_PER_TASK : fineBytes,

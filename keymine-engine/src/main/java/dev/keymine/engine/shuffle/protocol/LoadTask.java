@@ -6,11 +6,11 @@ import dev.keymine.rpc.Request;
 import java.util.List;
 
 /**
- * Makes a reducer pull the ranges from {@code startRange} to before {@code endRange} of each of
- * {@code outputs}, and keep them under the lease {@code taskId}. A failure names the holder that
- * did not answer, if any.
+ * Makes a reducer pull some ranges of each of {@code outputs}, and keep them under the lease {@code
+ * taskId}. A failure names the holder that did not answer, if any.
  *
  * @param openIds see {@link ReleaseLease}
+ * @param rangeBounds the start and the end of each of some disjoint runs of ranges
  * @param plannedBytes the records' size in the unit of {@link RecordLayout#getPlannedBytes}
  * @param relayIds the workers of the relay grid, or none to call the holders directly
  */
@@ -20,8 +20,7 @@ public record LoadTask(
     long[] openIds,
     long stageId,
     List<Output> outputs,
-    int startRange,
-    int endRange,
+    int[] rangeBounds,
     long plannedBytes,
     List<String> relayIds)
     implements Request<Acknowledgement> {

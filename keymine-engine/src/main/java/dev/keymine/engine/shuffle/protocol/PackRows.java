@@ -30,19 +30,6 @@ public record PackRows(
     @Nullable RecordLayout rowLayout)
     implements Request<PackRows.Receipt> {
 
-  public PackRows withStreams(List<StreamPlan> newStreams) {
-    return new PackRows(
-        tag,
-        stageId,
-        openIds,
-        encodingId,
-        shardIndexes,
-        newStreams,
-        rangeByBucket,
-        rangeCount,
-        rowLayout);
-  }
-
   /** Describes one output, which never changes. {@code outputId} is random. */
   public record Receipt(long outputId, List<StreamReceipt> streams) implements ScanReceipt {
 

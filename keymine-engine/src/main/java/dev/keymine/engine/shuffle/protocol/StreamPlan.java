@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param scope filters that a row must pass
  * @param nullsDistinct whether NULL equals nothing, so that rows with a NULL in the key are dropped
  * @param conflicts if present, restricts the stream to some keys
- * @param frequentTuples if present, the stream omits their surplus rows
+ * @param tuples if present, the holders combine rows
  */
 public record StreamPlan(
     ShuffleKey key,
@@ -19,7 +19,7 @@ public record StreamPlan(
     List<BucketFilter> scope,
     boolean nullsDistinct,
     @Nullable ConflictingFingerprints conflicts,
-    @Nullable FrequentTuples frequentTuples) {
+    @Nullable TuplePlan tuples) {
   /** A stream of records of variable length. The exchange counts each of its bytes as a record. */
   public static final StreamPlan BYTES =
       new StreamPlan(
@@ -29,7 +29,7 @@ public record StreamPlan(
           false,
           null);
 
-  /** Plans a stream without {@code frequentTuples}. */
+  /** Plans a stream without {@code tuples}. */
   public StreamPlan(
       ShuffleKey key,
       RecordLayout layout,
@@ -37,10 +37,6 @@ public record StreamPlan(
       boolean nullsDistinct,
       @Nullable ConflictingFingerprints conflicts) {
     this(key, layout, scope, nullsDistinct, conflicts, null);
-  }
-
-  public StreamPlan withFrequentTuples(@Nullable FrequentTuples tuples) {
-    return new StreamPlan(key, layout, scope, nullsDistinct, conflicts, tuples);
   }
 
   /**

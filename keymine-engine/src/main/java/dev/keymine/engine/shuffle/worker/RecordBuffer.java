@@ -5,6 +5,7 @@ import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.rpc.ByteSlice;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Records of all ranges, which are sorted by range only when they are flushed. */
 final class RecordBuffer {
@@ -32,8 +33,10 @@ final class RecordBuffer {
 
   /**
    * Appends the selected rows, merged if the layout has a row count, and returns the records added.
+   *
+   * @param key null if the keys of {@code rows} are their buckets
    */
-  int append(RowSelection rows, ShuffleKey key, short[] rangeByBucket) {
+  int append(RowSelection rows, @Nullable ShuffleKey key, short[] rangeByBucket) {
     int count = rows.getRowCount();
     if (size + count > ranges.length) {
       ranges = Arrays.copyOf(ranges, Math.max(size + count, size * 2));
@@ -75,9 +78,11 @@ final class RecordBuffer {
     return new SortedRun(data, offsets, ByteSlice.PADDING_BYTES);
   }
 
-  private void routeRecords(long[] keys, int count, ShuffleKey key, short[] rangeByBucket) {
+  private void routeRecords(
+      long[] keys, int count, @Nullable ShuffleKey key, short[] rangeByBucket) {
     for (int i = 0; i < count; i++) {
-      ranges[size + i] = rangeByBucket[key.getBucket(keys[i], rangeByBucket.length)];
+      ranges[size + i] =
+          rangeByBucket[key == null ? (int) keys[i] : key.getBucket(keys[i], rangeByBucket.length)];
     }
   }
 

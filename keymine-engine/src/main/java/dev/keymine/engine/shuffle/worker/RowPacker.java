@@ -8,9 +8,9 @@ import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
-import dev.keymine.engine.shuffle.protocol.FrequentTuples;
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.engine.shuffle.protocol.TuplePlan;
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.record.ShuffleKey;
 import java.util.ArrayList;
@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +57,7 @@ final class RowPacker {
     RecordLayout storedLayout;
 
     final @Nullable ConflictFilter conflictFilter;
-    final AtomicIntegerArray keptCountsByTuple;
+    final @Nullable TupleCombiner combiner;
     final AtomicInteger nextChunkIndex = new AtomicInteger();
     final AtomicLong skippedRowCount = new AtomicLong();
 
@@ -66,10 +65,10 @@ final class RowPacker {
       this.plan = plan;
       storedLayout = plan.layout();
       conflictFilter = plan.conflicts() == null ? null : new ConflictFilter(plan.conflicts());
-      keptCountsByTuple =
-          plan.frequentTuples() == null
-              ? new AtomicIntegerArray(0)
-              : plan.frequentTuples().createCounts();
+      combiner =
+          plan.tuples() == null
+              ? null
+              : new TupleCombiner(plan.tuples(), Chunk.countRows(chunks), getShareBytes() / 2);
     }
 
     boolean hasChunks() {
@@ -127,7 +126,9 @@ final class RowPacker {
   List<PackRows.StreamReceipt> packRows() {
     long rowCount = Chunk.countRows(chunks);
     long totalBytes = 0;
+    long cacheBytes = 0;
     for (StreamState stream : streams) {
+      cacheBytes += stream.combiner == null ? 0 : stream.combiner.getSizeBytes();
       totalBytes += rowCount * stream.storedLayout.getWordCount() * Long.BYTES;
     }
     long threadBytes = RUN_COPY_COUNT * Math.min(runBytes, totalBytes);
@@ -138,7 +139,7 @@ final class RowPacker {
             threadCount * threadBytes,
             Math.min(threadCount * (threadBytes + chunkBufferBytes), getShareBytes()));
     try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
-      memory.reserve(reservedBytes);
+      memory.reserve(reservedBytes + cacheBytes);
       Futures.runForEach(
           IntStream.range(0, threadCount).boxed().toList(), threadCount, this::packStreams);
     }
@@ -170,7 +171,9 @@ final class RowPacker {
     }
     long maxWordCount = 0;
     for (StreamState stream : streams) {
-      maxWordCount = Math.max(maxWordCount, stream.plan.layout().getWordCount());
+      TuplePlan tuples = stream.plan.tuples();
+      int tupleWordCount = tuples == null ? 0 : tuples.layout().getWordCount() + 1;
+      maxWordCount = Math.max(maxWordCount, stream.plan.layout().getWordCount() + tupleWordCount);
     }
     return maxRowCount * (RowSelection.BYTES_PER_ROW + maxWordCount * Long.BYTES + Short.BYTES);
   }
@@ -216,7 +219,9 @@ final class RowPacker {
       Chunk chunk = chunks.get(chunkIndex);
       selection.selectAll(chunk, chunkIndex);
       selectRows(stream, selection);
-      int recordCount = buffer.append(selection, stream.plan.key(), request.rangeByBucket());
+      TuplePlan tuples = stream.plan.tuples();
+      ShuffleKey key = tuples != null && tuples.blockCount() > 0 ? null : stream.plan.key();
+      int recordCount = buffer.append(selection, key, request.rangeByBucket());
       stream.skippedRowCount.addAndGet(chunk.getRowCount() - recordCount);
       scannedRowCount += chunk.getRowCount();
     }
@@ -237,16 +242,8 @@ final class RowPacker {
       stream.conflictFilter.apply(selection);
     }
     // This filter is the last, because every row that it counts as kept must be packed.
-    FrequentTuples tuples = stream.plan.frequentTuples();
-    if (tuples != null) {
-      tuples.flagSurplusRows(
-          selection,
-          stream.keptCountsByTuple,
-          FrequentTuples.KEPT_ROW_COUNT,
-          selection.getKeys(),
-          selection.getDropped());
-      selection.removeDropped();
-      selection.computeKeys(key, /* dropNulls= */ false);
+    if (stream.combiner != null) {
+      stream.combiner.combineRows(selection);
     }
   }
 

@@ -40,19 +40,23 @@ final class TaskLoader {
     List<LoadTask.Output> outputs = new ArrayList<>(request.outputs());
     // Reducers that start together must not all call the same holders first.
     Collections.shuffle(outputs, ThreadLocalRandom.current());
-    Futures.runForEach(outputs, CONCURRENT_PULL_COUNT, this::pullSlice);
+    Futures.runForEach(outputs, CONCURRENT_PULL_COUNT, this::pullSlices);
   }
 
-  private void pullSlice(LoadTask.Output output) {
+  private void pullSlices(LoadTask.Output output) {
+    int[] bounds = request.rangeBounds();
+    for (int i = 0; i < bounds.length; i += 2) {
+      if (bounds[i] < bounds[i + 1]) {
+        pullSlice(output, bounds[i], bounds[i + 1]);
+      }
+    }
+  }
+
+  private void pullSlice(LoadTask.Output output, int startRange, int endRange) {
     for (int run = 0; run >= 0; ) {
       PullSlice pull =
           new PullSlice(
-              request.tag(),
-              request.stageId(),
-              output.outputId(),
-              request.startRange(),
-              request.endRange(),
-              run);
+              request.tag(), request.stageId(), output.outputId(), startRange, endRange, run);
       try {
         PullSlice.Page page =
             request.relayIds().isEmpty()

@@ -39,18 +39,19 @@ public final class TaskRecords implements JobRegistry.Resource {
   private boolean released;
 
   // Generated equals and hashCode methods would cost tens of milliseconds at startup.
-  private record BlockId(long outputId, int firstRun, int streamIndex) {
+  private record BlockId(long outputId, int startRange, int firstRun, int streamIndex) {
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof BlockId id
           && id.outputId == outputId
+          && id.startRange == startRange
           && id.firstRun == firstRun
           && id.streamIndex == streamIndex;
     }
 
     @Override
     public int hashCode() {
-      return Long.hashCode(outputId) + firstRun;
+      return Long.hashCode(outputId) + (startRange << 16) + firstRun;
     }
   }
 
@@ -79,7 +80,9 @@ public final class TaskRecords implements JobRegistry.Resource {
   /** Ignores a repeated page. */
   synchronized void addPage(PullSlice request, PullSlice.Page page) {
     for (PullSlice.Block block : page.blocks()) {
-      BlockId id = new BlockId(request.outputId(), request.firstRun(), block.streamIndex());
+      BlockId id =
+          new BlockId(
+              request.outputId(), request.startRange(), request.firstRun(), block.streamIndex());
       if (!blocks.containsKey(id)) {
         reserve(receivedBytes + block.records().length());
         blocks.put(id, block.records());

@@ -41,9 +41,6 @@ class TaskQueueTest {
         } else {
           queue.finishTask(task);
           IntStream.range(task.start(), task.end()).forEach(range -> finishedCounts[range]++);
-          assertThat(task.end() - task.start())
-              .isBetween(
-                  1, scheduling == ShufflePlan.Scheduling.SINGLE_BUCKETS ? 1 : rangeBytes.length);
         }
       }
 

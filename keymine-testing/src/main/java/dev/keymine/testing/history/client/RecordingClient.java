@@ -36,13 +36,13 @@ final class RecordingClient {
           "deviant_rows",
           "later_tasks",
           "set_syncs",
-          "heavy_splits",
+          "cells",
+          "block_shuffles",
           "later_waves",
           "lost_agree_sets",
           "new_pair_shuffles",
           "redundant_rows",
           "retries",
-          "spread_shuffles",
           "wide_shuffles");
 
   private final String name;

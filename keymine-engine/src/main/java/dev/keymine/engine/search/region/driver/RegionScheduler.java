@@ -22,12 +22,6 @@ import org.jspecify.annotations.Nullable;
  * continues the state's {@link OpenPivots}, and keeps them up to date.
  */
 public final class RegionScheduler {
-  /**
-   * The most heavy splits of one pivot that only balance the load. Further columns do not spread a
-   * value that is heavy on all of them, and each split multiplies the shuffles.
-   */
-  private static final int MAX_BALANCING_SPLIT_COUNT = 16;
-
   private final SearchState state;
   private final int level;
   private final String encodingId;
@@ -40,14 +34,19 @@ public final class RegionScheduler {
   @GuardedBy("this")
   private final Deque<Pivot> pivots = new ArrayDeque<>();
 
+  @GuardedBy("this")
+  private int reportedCount;
+
   /**
    * A copy of {@link #pivots} for other threads, since the lock is held while branches are planned.
    */
   private volatile List<PivotView> views = List.of();
 
-  /** See {@link RegionTaskShuffler#searchTask}. */
   interface TaskSearch {
-    @Nullable RegionSplit searchTask(RegionTask task, boolean balanced, TaskProgress progress);
+    /**
+     * Returns what is left besides the cells of {@code progress}. The pass has {@code pivotCount}.
+     */
+    @Nullable RegionSplit searchTask(TaskProgress progress, int pivotCount);
   }
 
   /** Is called by several threads. */
@@ -70,7 +69,6 @@ public final class RegionScheduler {
     final List<TaskProgress> runningTasks = new ArrayList<>();
     final Deque<RegionSplit> splits = new ArrayDeque<>();
     final AtomicLong finishedRowCount;
-    int splitCount;
 
     Pivot(SearchState state, OpenPivots.Pivot saved) {
       root = saved.root();
@@ -103,12 +101,12 @@ public final class RegionScheduler {
       AtomicLong finishedRowCount) {
     OpenPivots.Pivot readRemainder() {
       List<RegionTask> tasks = new ArrayList<>(waitingTasks);
-      runningTasks.forEach(task -> tasks.add(task.getRemainder()));
+      runningTasks.forEach(task -> tasks.addAll(task.listRemainder()));
       return new OpenPivots.Pivot(root, tasks, splits, finishedRowCount.get());
     }
   }
 
-  private record Assignment(Pivot pivot, TaskProgress progress, boolean balanced) {}
+  private record Assignment(Pivot pivot, TaskProgress progress, int pivotCount) {}
 
   /**
    * Creates the scheduler of the pivots of {@code region}.
@@ -140,8 +138,14 @@ public final class RegionScheduler {
     root = RegionSplit.ofRoot(state, rest);
   }
 
-  /** Searches pivots while the listener accepts them, and returns whether none is left. */
-  boolean searchPivots(int slotCount) {
+  /**
+   * Searches pivots while the listener accepts them, and returns whether none is left.
+   *
+   * @param pivotSlotCount the most tasks at once that are not within a cell
+   * @param cellSlotCount the most of all tasks, if it is more
+   */
+  boolean searchPivots(int pivotSlotCount, int cellSlotCount) {
+    int slotCount = Math.max(pivotSlotCount, cellSlotCount);
     publishPivots();
     state.setOpenPivots(() ->
         new OpenPivots(
@@ -154,10 +158,10 @@ public final class RegionScheduler {
             IntStream.range(0, slotCount).boxed().toList(),
             slotCount,
             slot -> {
-              for (Assignment next = takeAssignment(); next != null; next = takeAssignment()) {
-                finishAssignment(
-                    next,
-                    search.searchTask(next.progress.getRemainder(), next.balanced, next.progress));
+              for (Assignment next = takeAssignment(pivotSlotCount);
+                  next != null;
+                  next = takeAssignment(pivotSlotCount)) {
+                finishAssignment(next, search.searchTask(next.progress, next.pivotCount));
               }
               return slot;
             });
@@ -165,13 +169,13 @@ public final class RegionScheduler {
   }
 
   /** Waits for a task to search, and returns null if there will be none. */
-  private synchronized @Nullable Assignment takeAssignment() {
+  private synchronized @Nullable Assignment takeAssignment(int pivotSlotCount) {
     while (true) {
       for (Pivot pivot : pivots) {
         pivot.splits.removeIf(split -> split.countTasks() == 0);
       }
       reportFinishedPivots();
-      Assignment assignment = startNextTask();
+      Assignment assignment = startNextTask(pivotSlotCount);
       publishPivots();
       listener.reportProgress(root.getPlannedCount());
       if (assignment != null || pivots.isEmpty()) {
@@ -187,7 +191,7 @@ public final class RegionScheduler {
   }
 
   @GuardedBy("this")
-  private @Nullable Assignment startNextTask() {
+  private @Nullable Assignment startNextTask(int pivotSlotCount) {
     int unstartedCount = root.countTasks();
     for (Pivot pivot : pivots) {
       if (!pivot.waitingTasks.isEmpty()) {
@@ -197,7 +201,12 @@ public final class RegionScheduler {
         return startAssignment(pivot, pivot.splits.getLast().takeTask());
       }
     }
-    if (unstartedCount == 0 || !listener.acceptsNewPivot()) {
+    long runningPivotCount =
+        pivots.stream()
+            .flatMap(pivot -> pivot.runningTasks.stream())
+            .filter(progress -> !progress.task.isWithinCell())
+            .count();
+    if (unstartedCount == 0 || runningPivotCount >= pivotSlotCount || !listener.acceptsNewPivot()) {
       return null;
     }
     RegionTask task = root.takeTask();
@@ -209,10 +218,12 @@ public final class RegionScheduler {
   private void reportFinishedPivots() {
     while (!pivots.isEmpty() && pivots.getFirst().createView().readRemainder().isFinished()) {
       listener.reportPivot(pivots.removeFirst().root.route());
+      reportedCount++;
       notifyAll();
     }
   }
 
+  @GuardedBy("this")
   private Assignment startAssignment(Pivot pivot, RegionTask task) {
     boolean hasPivotRoute = task.route().equals(pivot.root.route());
     TaskProgress progress =
@@ -224,16 +235,17 @@ public final class RegionScheduler {
               listener.reportProgress(root.getPlannedCount());
             });
     pivot.runningTasks.add(progress);
-    return new Assignment(pivot, progress, pivot.splitCount < MAX_BALANCING_SPLIT_COUNT);
+    int pivotCount = reportedCount + pivots.size() + root.getPlannedCount();
+    return new Assignment(pivot, progress, pivotCount);
   }
 
   private synchronized void finishAssignment(
       Assignment assignment, @Nullable RegionSplit heavyRows) {
     Pivot pivot = assignment.pivot;
     pivot.runningTasks.remove(assignment.progress);
+    pivot.waitingTasks.addAll(assignment.progress.listCells());
     if (heavyRows != null) {
       pivot.splits.addLast(heavyRows);
-      pivot.splitCount++;
     }
     finishedTaskCount.incrementAndGet();
     publishPivots();

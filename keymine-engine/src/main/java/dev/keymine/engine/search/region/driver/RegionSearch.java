@@ -34,6 +34,11 @@ public final class RegionSearch {
 
   private static final long BYTES_PER_SLOT = 1L << 30;
 
+  /** A cell has few tasks, so a large cluster needs more cells than pivots at once. */
+  private static final int WORKERS_PER_CELL = 4;
+
+  private static final int MAX_CELL_SLOT_COUNT = 32;
+
   private final ClusterSession session;
   private final SearchState state;
   private final Shuffler shuffler;
@@ -41,6 +46,7 @@ public final class RegionSearch {
   private final StreamFactory streams;
   private final FingerprintValidator narrow;
   private final RegionTaskShuffler wide;
+  private final CellSearch cells;
 
   public RegionSearch(
       ClusterSession session, SearchState state, RowSample sample, Shuffler shuffler) {
@@ -53,7 +59,8 @@ public final class RegionSearch {
     if (state.hasReducedColumns()) {
       shuffler.keepRows(streams.createLayout(state.space.getRepeatingColumns()));
     }
-    wide = new RegionTaskShuffler(session, state, sample, shuffler, collector, narrow);
+    wide = new RegionTaskShuffler(session, state, sample, shuffler, collector);
+    cells = new CellSearch(session, state, sample, wide);
   }
 
   public FingerprintValidator getFingerprintValidator() {
@@ -65,22 +72,16 @@ public final class RegionSearch {
     ColumnSet empty = state.space.getEmptySet();
     ColumnSet path = state.space.computeClosure(lhs);
     PairRegion region = new PairRegion(path, empty, empty, state.cover.getRhs().minus(path), 0);
-    // A region without branches leaves no split.
-    RegionTask task = new RegionTask(region, lhs, List.of());
-    var _ = wide.searchTask(task, /* balanced= */ true, new TaskProgress(task, _ -> {}));
+    searchTasks(List.of(new RegionTask(region, lhs, List.of())));
   }
 
   /** Finishes {@code tasks}, several at once, and then what they leave for heavy values. */
   public void searchTasks(List<RegionTask> tasks) {
     List<RegionTask> open = tasks;
-    for (int depth = 0; !open.isEmpty(); depth++) {
-      boolean balanced = depth == 0;
+    while (!open.isEmpty()) {
       open =
           ShuffleSlots.mapConcurrently(
-                  open,
-                  shuffler.countConcurrentShuffles(),
-                  task ->
-                      takeTasks(wide.searchTask(task, balanced, new TaskProgress(task, _ -> {}))))
+                  open, shuffler.countConcurrentShuffles(), task -> advanceTask(task, tasks.size()))
               .stream()
               .flatMap(List::stream)
               .toList();
@@ -95,8 +96,11 @@ public final class RegionSearch {
     return wide.estimateShuffleCount(task, branchCount);
   }
 
-  private static List<RegionTask> takeTasks(@Nullable RegionSplit split) {
-    List<RegionTask> tasks = new ArrayList<>();
+  /** Searches {@code task}, and returns the cells or branches that it leaves. */
+  private List<RegionTask> advanceTask(RegionTask task, int pivotCount) {
+    TaskProgress progress = new TaskProgress(task, _ -> {});
+    RegionSplit split = searchTask(progress, pivotCount);
+    List<RegionTask> tasks = new ArrayList<>(progress.listCells());
     while (split != null && split.countTasks() > 0) {
       tasks.add(split.takeTask());
     }
@@ -116,8 +120,8 @@ public final class RegionSearch {
         || tableBytes > shuffler.getWaveCapacityBytes()
         || state.pairScope != null) {
       return new RegionScheduler(
-              state, root.get(), session.table.getDataId(), wide::searchTask, listener)
-          .searchPivots(shuffler.countConcurrentShuffles());
+              state, root.get(), session.table.getDataId(), this::searchTask, listener)
+          .searchPivots(shuffler.countConcurrentShuffles(), countCellSlots());
     }
     if (RegionSplit.ofRoot(state, root.get()).countTasks() == 0) {
       return true;
@@ -132,9 +136,9 @@ public final class RegionSearch {
         new ShufflePlan(List.of(stream), new double[] {tableBytes}, 1),
         rows -> {
           RegionScheduler.TaskSearch search =
-              (task, _, _) -> {
+              (progress, _) -> {
                 try (RegionRounds rounds =
-                    new RegionRounds(session, state, collector, task, input)) {
+                    new RegionRounds(session, state, collector, progress.task, input)) {
                   rounds.searchRows(rows);
                 }
                 collector.flushSets();
@@ -142,9 +146,24 @@ public final class RegionSearch {
               };
           finished.set(
               new RegionScheduler(state, root.get(), /* encodingId= */ "", search, listener)
-                  .searchPivots(countResidentSlots()));
+                  .searchPivots(countResidentSlots(), 0));
         });
     return finished.get();
+  }
+
+  private @Nullable RegionSplit searchTask(TaskProgress progress, int pivotCount) {
+    double rowLimit = wide.computeRowLimit(progress.task.route(), pivotCount);
+    if (progress.task.isCell()) {
+      return cells.searchCell(progress.task, rowLimit);
+    }
+    wide.searchLightValues(progress, rowLimit);
+    return null;
+  }
+
+  private int countCellSlots() {
+    return shuffler.countConcurrentShuffles() == 1
+        ? 1
+        : Math.min(MAX_CELL_SLOT_COUNT, session.workers.listReducerIds().size() / WORKERS_PER_CELL);
   }
 
   private int countResidentSlots() {

@@ -9,7 +9,9 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.shuffle.protocol.LoadTask;
 import dev.keymine.engine.shuffle.protocol.PackRows;
+import dev.keymine.engine.shuffle.protocol.ReleaseLease;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.reference.Item;
@@ -25,26 +27,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Compares searches whose senders omit the surplus rows of frequent tuples with the reference. */
-class FrequentTuplesPropertyTest {
+/** Compares searches of tables with heavy values with the reference. */
+class CellPropertyTest {
   private static final int WORKER_COUNT = 4;
   private static final int NIGHT_COUNT = 3;
   private static final int MAX_SMALL_ROW_COUNT = 400;
 
   @TempDir Path root;
 
-  /** By counter, the seeds with a job that has it and a deduplicated shuffle. */
+  /** By counter, the seeds with a job that has it and a shuffle of blocks. */
   private final Map<String, Integer> seedCountsByCounter = new ConcurrentSkipListMap<>();
 
   private enum Fault {
     NONE,
     LOST_RECEIPT,
+    LOST_OUTPUTS,
     REPLACED_DRIVER
   }
 
@@ -56,12 +60,13 @@ class FrequentTuplesPropertyTest {
         (random, directory) ->
             checkNights(
                 random, directory, random.nextInt(40, MAX_SMALL_ROW_COUNT), drawConfig(random)));
-    assertCounted(30, "deduplicated_shuffles");
+    assertCounted(30, "block_shuffles", "partner_shuffles", "heavy_splits");
+    assertCounted(3, "divided_cells", "constant_heavy_parts");
     assertCounted(3, "new_pair_shuffles", "lost_agree_sets", "checkpoints_restored", "retries");
   }
 
   @Test
-  void matchesReferenceWithDefaultThresholds() {
+  void matchesReferenceOnLargeTables() {
     SeedRunner.checkSeeds(
         18,
         root,
@@ -71,13 +76,14 @@ class FrequentTuplesPropertyTest {
                 directory,
                 64_000,
                 SearchConfig.builder()
+                    .setMaxGroupRowCount(8000)
                     .setShuffleMode(
                         chooseElement(
                             random,
                             SearchConfig.ShuffleMode.CHEAPEST,
                             SearchConfig.ShuffleMode.WIDE))
                     .build()));
-    assertCounted(1, "deduplicated_shuffles");
+    assertCounted(1, "block_shuffles");
   }
 
   /** Draws thresholds under which a few dozen rows are heavy, and a replaced driver resumes. */
@@ -152,7 +158,7 @@ class FrequentTuplesPropertyTest {
             snapshot.id() + " " + fault + " " + options,
             computeReferenceItems(table.getTable(), options.nullsDistinct()));
         Map<String, Long> counters = outcome.statistics().counters();
-        if (counters.containsKey("deduplicated_shuffles")) {
+        if (counters.containsKey("block_shuffles")) {
           counters.entrySet().stream()
               .filter(entry -> entry.getValue() > 0)
               .forEach(entry -> counterNames.add(entry.getKey()));
@@ -173,18 +179,36 @@ class FrequentTuplesPropertyTest {
     counterNames.forEach(name -> seedCountsByCounter.merge(name, 1, Integer::sum));
   }
 
-  /** Fails the request with {@code faultIndex} among those to senders that have frequent tuples. */
+  /**
+   * Fails the request with {@code faultIndex} among those to holders that combine rows. Or else,
+   * after that many tasks of blocks, makes all holders pack it again.
+   */
   private static void injectFault(FaultyNetwork network, Fault fault, int faultIndex) {
     AtomicInteger requestCount = new AtomicInteger();
+    Set<Long> stageIds = ConcurrentHashMap.newKeySet();
     network.setInterceptor(message -> {
+      if (fault == Fault.LOST_OUTPUTS
+          && message.request() instanceof LoadTask load
+          && stageIds.contains(load.stageId())
+          && load.rangeBounds().length > 2
+          && requestCount.getAndIncrement() == 2 * faultIndex) {
+        for (LoadTask.Output output : load.outputs()) {
+          ReleaseLease release = new ReleaseLease(load.tag(), load.stageId());
+          var _ =
+              network.deliverMessage(
+                  new FaultyNetwork.Message(message.targetId(), output.holderId(), release));
+        }
+      }
       Object reply = network.deliverMessage(message);
       Object request =
           message.request() instanceof RowRequests.PackScopedRows scoped
               ? scoped.request()
               : message.request();
-      if (fault != Fault.NONE
-          && request instanceof PackRows send
-          && send.streams().getFirst().frequentTuples() != null
+      if (!(request instanceof PackRows pack) || pack.streams().getFirst().tuples() == null) {
+        return reply;
+      }
+      stageIds.add(pack.stageId());
+      if ((fault == Fault.LOST_RECEIPT || fault == Fault.REPLACED_DRIVER)
           && requestCount.getAndIncrement() == faultIndex) {
         throw fault == Fault.LOST_RECEIPT
             ? FaultyNetwork.createFailure(message)
