@@ -16,15 +16,22 @@ public final class SmallHeap {
   public static String runMain(
       Path directory, String heapSize, Class<?> mainClass, String... arguments)
       throws IOException, InterruptedException {
+    return runMain(directory, List.of("-Xmx" + heapSize), mainClass, arguments);
+  }
+
+  /** As the other overload, with any options of the JVM. */
+  public static String runMain(
+      Path directory, List<String> javaOptions, Class<?> mainClass, String... arguments)
+      throws IOException, InterruptedException {
     Path log = directory.resolve("log");
     ProcessBuilder builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin/java").toString(),
-            "-Xmx" + heapSize,
             "-XX:+ExitOnOutOfMemoryError",
             "-cp",
-            System.getProperty("java.class.path"),
-            mainClass.getName());
+            System.getProperty("java.class.path"));
+    builder.command().addAll(javaOptions);
+    builder.command().add(mainClass.getName());
     builder.command().addAll(List.of(arguments));
     Process process = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
     try {
