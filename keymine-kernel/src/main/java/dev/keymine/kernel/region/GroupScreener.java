@@ -220,14 +220,12 @@ final class GroupScreener {
 
   private void flushPairs(PairScreen screen, RecordArray records, PlanNode node) {
     // The filter compares the open pairs again, so only the columns of the table must be exact.
-    long unknownColumns = records.comparator.trailingColumns;
-    if (screen.patterns.hasAnyColumn(unknownColumns)) {
-      unknownColumns = 0;
+    if (screen.patterns.readsAnyColumn(records.comparator.trailingColumns)) {
       records.comparePairs(pairs, 0);
     } else {
       records.comparator.compareLeadingColumns(records.words, pairs, 0);
     }
-    int count = screen.patterns.listOpenPairs(pairs, unknownColumns, openIndexes);
+    int count = screen.patterns.listOpenPairs(pairs, openIndexes);
     long[] source = pairs.words[pairs.words.length - 1];
     for (int start = 0; start < count; start += PairFilter.MAX_ADDED_COUNT) {
       int end = Math.min(count, start + PairFilter.MAX_ADDED_COUNT);

@@ -72,9 +72,9 @@ final class PatternFilter {
     return entries.length * Long.BYTES;
   }
 
-  /** Returns whether the patterns have one of the {@code firstColumns}, which are a first word. */
-  boolean hasAnyColumn(long firstColumns) {
-    return (columns[0] & firstColumns) != 0;
+  /** Returns whether {@link #listOpenPairs} reads one of {@code firstColumns}, a first word. */
+  boolean readsAnyColumn(long firstColumns) {
+    return ((columns[0] | markedRhs) & firstColumns) != 0;
   }
 
   /** Adds the table of word {@code rhsWord}. */
@@ -96,10 +96,8 @@ final class PatternFilter {
   /**
    * Writes the indexes of those of {@code pairs} that may refute something new, and returns their
    * number.
-   *
-   * @param unknownColumns those of the first word on which any pair may differ
    */
-  int listOpenPairs(SetBuffer pairs, long unknownColumns, int[] indexes) {
+  int listOpenPairs(SetBuffer pairs, int[] indexes) {
     int count = 0;
     if (columns.length > 1) {
       for (int i = 0; i < pairs.size; i++) {
@@ -114,7 +112,7 @@ final class PatternFilter {
     for (int i = 0, size = pairs.size; i < size; i++) {
       int pattern = (int) Long.compress(sets[i], firstColumns);
       indexes[count] = i;
-      count += (int) (-lookUpPattern(pattern, sets[i] & ~unknownColumns) >>> 63);
+      count += (int) (-lookUpPattern(pattern, sets[i]) >>> 63);
     }
     return count;
   }

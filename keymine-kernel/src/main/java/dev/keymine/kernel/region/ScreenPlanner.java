@@ -206,8 +206,7 @@ final class ScreenPlanner {
     findNearRule(layout, thresholds.findLimitingItem());
     int[] indexes = new int[AgreementSample.SIZE];
     long passCount =
-        Arrays.stream(
-                indexes, 0, patterns.listOpenPairs(sample.pairs, /* unknownColumns= */ 0, indexes))
+        Arrays.stream(indexes, 0, patterns.listOpenPairs(sample.pairs, indexes))
             .filter(sample::isSelected)
             .count();
     float[] rates = new float[plan.branches().size()];
