@@ -27,6 +27,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [region-search](region-search.md) | The search by regions, and its first kernel |
 | | [shared-plans](shared-plans.md) | The second kernel: shared plans and screens; the first complete runs at scale |
 | | [kernel-module](kernel-module.md) | The kernel as a module, and replayed pivots as its benchmark |
+| | [portable-kernel](portable-kernel.md) | The loops for any width of vectors and any number of columns, and what each change gained |
 | | [bit-sliced-screens](bit-sliced-screens.md) | Wide tables and weighted thresholds for schemas with many small columns |
 | | [near-rules](near-rules.md) | Nearly true rules before the pivots, and proxies |
 | | [candidate-lists](candidate-lists.md) | The low levels from a list of candidates |
