@@ -14,6 +14,7 @@ import dev.keymine.engine.result.ResultRequests;
 import dev.keymine.engine.search.CheckpointEntry;
 import dev.keymine.engine.search.SearchFacts;
 import dev.keymine.engine.search.state.FinishedRegions;
+import dev.keymine.engine.search.state.OpenCandidates;
 import dev.keymine.engine.search.state.OpenPivots;
 import dev.keymine.engine.search.state.SearchSpace;
 import dev.keymine.kernel.region.PairRegion;
@@ -233,7 +234,7 @@ class OversizedSearchTest {
             new CheckpointEntry.Facts(
                 new SearchFacts(space, true, List.of(), List.of(), List.of())),
             new CheckpointEntry.Finished(
-                FinishedRegions.LEVEL_ONE.addLevel(level), OpenPivots.NONE))
+                FinishedRegions.LEVEL_ONE.addLevel(level), OpenPivots.NONE, OpenCandidates.NONE))
         .storeOnWorker(cluster, FaultyCluster.getWorkerId(1), createTag("resumed", 1));
   }
 

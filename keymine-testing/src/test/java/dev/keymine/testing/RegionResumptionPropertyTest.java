@@ -10,6 +10,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.protocol.DropSnapshot;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.search.Checkpoint;
 import dev.keymine.engine.search.state.OpenPivots;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyNetwork.Message;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Resumes a search by regions from checkpoints in the middle of its pivots. */
+/** Resumes a search from checkpoints in the middle of its pivots, or of a bounded pass. */
 class RegionResumptionPropertyTest {
   private static final int WORKER_COUNT = 3;
   private static final int RESUMPTION_COUNT = 4;
@@ -36,7 +37,7 @@ class RegionResumptionPropertyTest {
 
   @Test
   void matchesReferenceAfterEachResumption() {
-    SeedRunner.checkSeeds(120, root, this::checkResumptions);
+    SeedRunner.checkSeeds(150, root, this::checkResumptions);
     if (SeedRunner.usesDefaultSeeds()) {
       assertThat(countsByFeature)
           .containsKeys("finished buckets", "splits", "later pivot finished", "other encoding");
@@ -54,7 +55,7 @@ class RegionResumptionPropertyTest {
     SearchConfig config = drawConfig(random);
     JobOptions options =
         new JobOptions(
-            chooseElement(random, -1, -1, -1, 4),
+            chooseElement(random, -1, -1, -1, 3, 4),
             0,
             List.of(),
             List.of(),
@@ -71,7 +72,7 @@ class RegionResumptionPropertyTest {
       List<SavedCheckpoint> checkpoints = listOpenCheckpoints(recorder);
       for (int i = 1; i <= RESUMPTION_COUNT && !checkpoints.isEmpty(); i++) {
         SavedCheckpoint saved = checkpoints.remove(random.nextInt(checkpoints.size()));
-        countFeatures(saved.decodeCheckpoint().openPivots());
+        countFeatures(saved.decodeCheckpoint());
         if (i == RESUMPTION_COUNT) {
           dropEncoding(cluster, snapshot);
         }
@@ -115,7 +116,9 @@ class RegionResumptionPropertyTest {
 
   private static List<SavedCheckpoint> listOpenCheckpoints(CheckpointRecorder recorder) {
     List<SavedCheckpoint> checkpoints = new ArrayList<>(recorder.listCheckpoints());
-    checkpoints.removeIf(saved -> saved.decodeCheckpoint().openPivots().pivots().isEmpty());
+    checkpoints.removeIf(saved ->
+        saved.decodeCheckpoint().openPivots().pivots().isEmpty()
+            && saved.decodeCheckpoint().openCandidates().items().isEmpty());
     return checkpoints;
   }
 
@@ -128,8 +131,10 @@ class RegionResumptionPropertyTest {
     countsByFeature.merge("other encoding", 1, Integer::sum);
   }
 
-  private void countFeatures(OpenPivots open) {
-    for (OpenPivots.Pivot pivot : open.pivots()) {
+  private void countFeatures(Checkpoint checkpoint) {
+    countsByFeature.merge(
+        "open candidates", checkpoint.openCandidates().items().isEmpty() ? 0 : 1, Integer::sum);
+    for (OpenPivots.Pivot pivot : checkpoint.openPivots().pivots()) {
       Map.of(
               "finished buckets", !pivot.isFinished() && pivot.finishedRowCount() > 0,
               "splits", !pivot.splits().isEmpty(),

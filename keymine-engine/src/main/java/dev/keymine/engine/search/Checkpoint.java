@@ -5,6 +5,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.search.CheckpointEntry.Sets;
 import dev.keymine.engine.search.state.FinishedRegions;
+import dev.keymine.engine.search.state.OpenCandidates;
 import dev.keymine.engine.search.state.OpenPivots;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.NegativeCover;
@@ -23,7 +24,11 @@ import java.util.function.Supplier;
  * @param cover has every set that the other components rely on
  */
 public record Checkpoint(
-    SearchFacts facts, FinishedRegions finished, OpenPivots openPivots, List<Sets> cover) {
+    SearchFacts facts,
+    FinishedRegions finished,
+    OpenPivots openPivots,
+    OpenCandidates openCandidates,
+    List<Sets> cover) {
   /** {@link #reduceToLevelOne} unpacks about this many sets at once. */
   private static final int UNPACKED_SET_COUNT = 1 << 14;
 
@@ -44,6 +49,7 @@ public record Checkpoint(
         Objects.requireNonNull(facts),
         Objects.requireNonNull(finished).regions(),
         finished.openPivots(),
+        finished.openCandidates(),
         cover);
   }
 
@@ -57,7 +63,7 @@ public record Checkpoint(
       List<Sets> cover = new ArrayList<>();
       runs.forEach(run -> cover.add(new Sets(run.sets(), run.compacted())));
       cover.add(new Sets(PackedSets.packSets(list.toArrays(), compute), /* compacted= */ false));
-      return new Checkpoint(facts, finished, OpenPivots.NONE, cover);
+      return new Checkpoint(facts, finished, OpenPivots.NONE, OpenCandidates.NONE, cover);
     };
   }
 
@@ -80,6 +86,7 @@ public record Checkpoint(
         facts.reduceToLevelOne(),
         FinishedRegions.LEVEL_ONE,
         OpenPivots.NONE,
+        OpenCandidates.NONE,
         List.of(new Sets(PackedSets.packSets(selected, compute), /* compacted= */ false)));
   }
 
@@ -88,6 +95,7 @@ public record Checkpoint(
         new SearchState(session, facts.space(), facts.hasReducedColumns(), memoryBytes);
     cover.forEach(part -> restored.addPackedSets(part.sets(), part.compacted()));
     restored.finished = finished;
+    restored.openCandidates = openCandidates;
     OpenPivots saved = openPivots;
     restored.setOpenPivots(() -> saved);
     facts.restoreFacts(restored);

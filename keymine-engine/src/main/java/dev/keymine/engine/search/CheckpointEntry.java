@@ -4,6 +4,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.result.EnumerationOutput;
 import dev.keymine.engine.search.state.FinishedRegions;
+import dev.keymine.engine.search.state.OpenCandidates;
 import dev.keymine.engine.search.state.OpenPivots;
 import dev.keymine.lattice.PackedSets;
 import dev.keymine.rpc.codec.StoredCodec;
@@ -14,7 +15,8 @@ public sealed interface CheckpointEntry {
   record Facts(SearchFacts facts) implements CheckpointEntry {}
 
   /** Exactly once in a checkpoint. */
-  record Finished(FinishedRegions regions, OpenPivots openPivots) implements CheckpointEntry {}
+  record Finished(FinishedRegions regions, OpenPivots openPivots, OpenCandidates openCandidates)
+      implements CheckpointEntry {}
 
   /** A part of the cover; {@code compacted} is whether it has no redundant sets. */
   record Sets(PackedSets sets, boolean compacted) implements CheckpointEntry {}

@@ -28,6 +28,9 @@ final class PassProgress implements RegionScheduler.Listener {
    */
   private static final double PEAK_SHARE = 0.55;
 
+  /** The enumeration and the ranking take about this share of the time of a pass. */
+  private static final double TAIL_SHARE = 0.1;
+
   /** The most that a pivot counts as long as its heavy values are open. */
   private static final double MAX_OPEN_SHARE = 0.95;
 
@@ -101,7 +104,7 @@ final class PassProgress implements RegionScheduler.Listener {
     }
     double finishedShare = estimateTimeShare(position / pivotCount);
     double measuredShare = finishedShare - estimateTimeShare(initialPosition / pivotCount);
-    return elapsedNanos / 1e9 * (1 - finishedShare) / measuredShare;
+    return elapsedNanos / 1e9 * (1 - finishedShare + TAIL_SHARE) / measuredShare;
   }
 
   @Override

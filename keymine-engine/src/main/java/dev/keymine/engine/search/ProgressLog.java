@@ -13,6 +13,7 @@ import dev.keymine.engine.cover.CoverBudget;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.result.EnumerationOutput;
 import dev.keymine.engine.search.state.FinishedRegions;
+import dev.keymine.engine.search.state.OpenCandidates;
 import dev.keymine.engine.search.state.OpenPivots;
 import dev.keymine.engine.search.state.SearchState;
 import java.time.Duration;
@@ -231,11 +232,14 @@ final class ProgressLog implements AutoCloseable {
     // A set enters the cover before any work that found it or pruned by it counts as finished, and
     // the cover never refutes less than before. So it must be read last.
     OpenPivots openPivots = source.state.getOpenPivots();
+    OpenCandidates openCandidates = source.state.openCandidates;
     FinishedRegions finished = source.state.finished;
     List<LazyEntry> entries =
         new ArrayList<>(coverEntries.listEntries(source.state.cover.getContents()));
     entries.add(factsEntry.updateContent(new CheckpointEntry.Facts(source.facts)));
-    entries.add(finishedEntry.updateContent(new CheckpointEntry.Finished(finished, openPivots)));
+    entries.add(
+        finishedEntry.updateContent(
+            new CheckpointEntry.Finished(finished, openPivots, openCandidates)));
     int requiredCount = entries.size();
     updateOutputEntries();
     entries.addAll(outputEntries);
@@ -244,6 +248,7 @@ final class ProgressLog implements AutoCloseable {
         requiredCount,
         measureProgress(source.facts, finished)
             + openPivots.finishedTaskCount()
+            + openCandidates.finishedRouteCount()
             + outputEntries.size());
   }
 

@@ -67,6 +67,9 @@ public final class SearchState {
   /** Meaningful once the columns are reduced. */
   public volatile FinishedRegions finished = FinishedRegions.LEVEL_ONE;
 
+  /** As {@link #finished}, it changes only once the cover has every set that it relies on. */
+  public volatile OpenCandidates openCandidates = OpenCandidates.NONE;
+
   private volatile Supplier<OpenPivots> openPivots = () -> OpenPivots.NONE;
 
   private final ClusterSession session;

@@ -1,5 +1,6 @@
 package dev.keymine.engine.search.level.driver;
 
+import dev.keymine.common.Futures;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.kernel.level.CandidateResult;
 import dev.keymine.lattice.SetList;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Adds agree sets to the cover in large batches, since slots wait for its compactions. */
@@ -15,6 +17,7 @@ final class AgreeSetBuffer {
 
   private final SearchState state;
   private final Queue<long[][]> batches = new ConcurrentLinkedQueue<>();
+  private final Semaphore flushPermit = new Semaphore(1);
   private final AtomicLong setCount = new AtomicLong();
 
   AgreeSetBuffer(SearchState state) {
@@ -35,10 +38,14 @@ final class AgreeSetBuffer {
   }
 
   /**
-   * The cover has all sets on return, unless another thread adds or flushes any. After a failure
-   * this buffer has them again, because a retry repeats only the current task.
+   * Returns once the cover has all sets that were added before this call. After a failure this
+   * buffer has them again, because a retry repeats only the current task.
    */
   void flushSets() {
+    Futures.runWithPermits(flushPermit, 1, this::addQueuedSets);
+  }
+
+  private void addQueuedSets() {
     List<long[][]> taken = new ArrayList<>();
     try {
       for (long[][] batch = batches.poll(); batch != null; batch = batches.poll()) {

@@ -2,6 +2,7 @@ package dev.keymine.engine.search.level.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
+import dev.keymine.engine.search.state.OpenCandidates;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.ShuffleSlots;
 import dev.keymine.engine.search.state.StreamFactory;
@@ -75,6 +76,10 @@ public final class LevelBoundedSearch {
    * list.
    */
   public boolean searchLevels() {
+    OpenCandidates saved = state.openCandidates;
+    if (saved.level() == level) {
+      lister.setUndecided(saved.items());
+    }
     listCandidates();
     if (hasCandidates()) {
       searchOnOneReducer();
@@ -97,6 +102,10 @@ public final class LevelBoundedSearch {
       listCandidates();
       decideNearRules();
     }
+    state.openCandidates =
+        candidates == null
+            ? OpenCandidates.NONE
+            : new OpenCandidates(level, List.of(), state.openCandidates.finishedRouteCount());
     return candidates != null;
   }
 
@@ -179,7 +188,8 @@ public final class LevelBoundedSearch {
 
   /** Checks the candidates on all rows, and returns those that may be undecided. */
   private List<Item> decideCandidates(boolean relaxes) {
-    List<Item> undecided = new ArrayList<>();
+    RouteProgress progress =
+        new RouteProgress(state, level, agreeSets, session.config.checkpointInterval());
     List<Route> unrouted = List.of(createRoot());
     session.statistics.countCandidates(unrouted.getFirst().candidates().size());
     while (!unrouted.isEmpty()) {
@@ -191,16 +201,21 @@ public final class LevelBoundedSearch {
           boolean spreads = !route.columns().equals(whole.columns());
           if (narrow.replaceRoute(
               route, spreads ? search.estimateBytes(route) : Double.POSITIVE_INFINITY)) {
-            undecided.addAll(route.candidates());
+            progress.addUndecided(route.candidates());
           } else {
-            steps.add(slot -> slot.decideRoute(route, relaxes, spreads));
+            progress.addRoute(route);
+            steps.add(slot -> {
+              RouteSearch.Remainder remainder = slot.decideRoute(route, relaxes, spreads);
+              progress.finishRoute(route, remainder);
+              return remainder;
+            });
           }
         }
       }
       unrouted = new ArrayList<>();
       for (RouteSearch.Remainder remainder : runOnSlots(steps, (slot, step) -> step.apply(slot))) {
-        undecided.addAll(remainder.undecided());
         if (remainder.heavyRows() != null) {
+          progress.removeRoute(remainder.heavyRows());
           session.statistics.addCount("heavy_routes", 1);
           unrouted.add(
               MinorityRowSearch.reduceRoute(
@@ -209,7 +224,7 @@ public final class LevelBoundedSearch {
       }
     }
     narrow.runQueuedChecks();
-    return undecided;
+    return progress.listUndecided();
   }
 
   private <T, R> List<R> runOnSlots(List<T> inputs, BiFunction<RouteSearch, T, R> step) {
