@@ -17,19 +17,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class PassProgress implements RegionScheduler.Listener {
   /** Less work, in pivots, gives no estimate. */
-  private static final double MIN_MEASURED_PIVOT_COUNT = 2;
+  private static final double MIN_MEASURED_PIVOT_COUNT = 3;
 
   /** The share of the time that all pivots have equally. */
-  private static final double SHUFFLE_SHARE = 0.5;
+  private static final double SHUFFLE_SHARE = 0.75;
 
   /**
    * The rest grows with the groups of the pivots up to this share of them, and then falls with the
-   * number of their branches (journal/shared-plans.md).
+   * number of their branches (journal/checkpoint-log.md).
    */
   private static final double PEAK_SHARE = 0.55;
 
+  /** The share of the planned pivots that the growing cover does not make needless. */
+  private static final double NEEDED_SHARE = 0.75;
+
   /** The enumeration and the ranking take about this share of the time of a pass. */
-  private static final double TAIL_SHARE = 0.1;
+  private static final double TAIL_SHARE = 0.15;
 
   /** The most that a pivot counts as long as its heavy values are open. */
   private static final double MAX_OPEN_SHARE = 0.95;
@@ -102,8 +105,9 @@ final class PassProgress implements RegionScheduler.Listener {
     if (position - Math.max(0, initialPosition) < MIN_MEASURED_PIVOT_COUNT) {
       return -1;
     }
-    double finishedShare = estimateTimeShare(position / pivotCount);
-    double measuredShare = finishedShare - estimateTimeShare(initialPosition / pivotCount);
+    double expectedCount = position + NEEDED_SHARE * (pivotCount - position);
+    double finishedShare = estimateTimeShare(position / expectedCount);
+    double measuredShare = finishedShare - estimateTimeShare(initialPosition / expectedCount);
     return elapsedNanos / 1e9 * (1 - finishedShare + TAIL_SHARE) / measuredShare;
   }
 
