@@ -13,6 +13,7 @@ import dev.keymine.lattice.SetMatrix;
 import dev.keymine.lattice.SetSorter;
 import dev.keymine.lattice.SupersetJoin;
 import dev.keymine.lattice.enumeration.ResultEnumerator.RegionItems;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -25,6 +26,9 @@ import java.util.function.LongUnaryOperator;
  * of its own. One more scan for each required column removes the items that do not need it.
  */
 public final class StreamingEnumerator {
+  /** An index that no member of a left-hand side has. */
+  private static final int WHOLE_LHS = ItemBlock.KEY_BIT;
+
   private final PackedSets sets;
   private final ColumnSet rhs;
   private final int maxSetCount;
@@ -46,11 +50,14 @@ public final class StreamingEnumerator {
    */
   public RegionItems enumerateRegion(Region region, LongUnaryOperator raiseLimit, long workLimit) {
     ColumnSet required = region.required();
+    long[][] determined = findDetermined(required);
     ColumnSet open = rhs.minus(required);
     for (int column : required.toArray()) {
-      open = findRefuted(required.without(column), open);
+      open =
+          open.minus(
+              new ColumnSet(determined[column]).intersect(new ColumnSet(determined[WHOLE_LHS])));
     }
-    ColumnSet refuted = findRefuted(required, open);
+    ColumnSet refuted = open.minus(new ColumnSet(determined[WHOLE_LHS]));
     List<ItemBlock> requiredItem =
         refuted.equals(open)
             ? List.of()
@@ -86,24 +93,28 @@ public final class StreamingEnumerator {
         extensions.sizeLimited());
   }
 
-  /** Returns the members of {@code candidates} that {@code lhs} does not determine. */
-  private ColumnSet findRefuted(ColumnSet lhs, ColumnSet candidates) {
-    long[] unrefuted = candidates.words().clone();
-    for (PackedSets page : listPages(lhs)) {
-      if (new ColumnSet(unrefuted).isEmpty()) {
-        break;
-      }
+  /**
+   * Returns, by member of {@code lhs}, the intersection of the sets that lack only that member, and
+   * at {@link #WHOLE_LHS} that of the sets that lack none.
+   */
+  private long[][] findDetermined(ColumnSet lhs) {
+    long[][] determined = new long[sets.wordCount() * Long.SIZE][];
+    Arrays.setAll(determined, _ -> rhs.words().clone());
+    for (PackedSets page : listPages(lhs, 1)) {
       Futures.throwIfInterrupted();
       long[][] words = page.unpackSets(compute);
       for (int i = 0; i < words[0].length; i++) {
-        // All ones for a set that lacks a member of lhs, without a branch.
-        long ignored = -(long) SetList.countMissing(words, i, lhs.words()) >> 63;
-        for (int w = 0; w < words.length; w++) {
-          unrefuted[w] &= words[w][i] | ignored;
+        if (SetList.countMissing(words, i, lhs.words()) <= 1) {
+          int missingBit = WHOLE_LHS;
+          for (int w = 0; w < words.length; w++) {
+            long missing = lhs.words()[w] & ~words[w][i];
+            missingBit += missing == 0 ? 0 : w * Long.SIZE + Long.numberOfTrailingZeros(missing);
+          }
+          var _ = SetList.retainMembers(words, i, determined[missingBit]);
         }
       }
     }
-    return candidates.minus(new ColumnSet(unrefuted));
+    return determined;
   }
 
   /** Returns the {@code extensions} of the required columns that are refuted without one. */
@@ -129,9 +140,10 @@ public final class StreamingEnumerator {
         .selectItems(i -> SetList.countMembers(needed, i) > 0);
   }
 
-  /** Returns the blocks that may have a superset of {@code columns}, in pages. */
-  private List<PackedSets> listPages(ColumnSet columns) {
-    return sets.selectBlocks(block -> block.union().containsAll(columns)).splitBlocks(maxSetCount);
+  /** Returns the blocks of which a set may lack at most {@code missingCount} of {@code columns}. */
+  private List<PackedSets> listPages(ColumnSet columns, int missingCount) {
+    return sets.selectBlocks(block -> columns.minus(block.union()).size() <= missingCount)
+        .splitBlocks(maxSetCount);
   }
 
   private SetMatrix createMatrix(SetList list) {
@@ -162,7 +174,7 @@ public final class StreamingEnumerator {
     private final ColumnSet allowed;
 
     Projections(ColumnSet contained, ColumnSet lacked, ColumnSet candidates, ColumnSet allowed) {
-      pages = listPages(contained).iterator();
+      pages = listPages(contained, 0).iterator();
       this.contained = contained;
       this.lacked = lacked;
       this.candidates = candidates;
