@@ -70,6 +70,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [ratis-defects](ratis-defects.md) | The fixes that Ratis 3.3.1 lacks, and which of them apply |
 | | [scheduling](scheduling.md) | Scheduling drivers and detecting failures |
 | | [long-jobs](long-jobs.md) | Surviving the loss of a machine during a long job |
+| | [checkpoint-log](checkpoint-log.md) | Progress in a replicated log, the estimate of the rest, and a cover beyond the heap |
 | | [machines-come-and-go](machines-come-and-go.md) | Early third copies, the hand-over after SIGTERM, and new workers |
 | | [versions](versions.md) | What identifies a build, and what is reused within it |
 | | [snapshot-identity](snapshot-identity.md) | Answering for the right, whole snapshot |

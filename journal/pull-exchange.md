@@ -62,6 +62,8 @@ Options that were not chosen, by reasoning only:
 
 ## 2. One log for each pivot holds its sets and its progress
 
+What was built is simpler: one log for each job, for which the search never waits. [checkpoint-log](checkpoint-log.md) says why that suffices.
+
 Each pivot has an append-only **set log** on three workers, of which the first orders the entries. One more log has the root's plan and the sets from before the regions.
 
 | Entry | Content |
