@@ -46,3 +46,23 @@ Three replayed pivots of seed 73019, with its final cover:
 - **The distance of a proxy**, with the earlier screens: 3,583 operations without, and 3,324, 2,969 and 2,867 within 0.6, 1.5 and 3 bits. We took 2, since a pivot's proxy also has larger groups.
 - **Weaker rules**, whose pairs differ only 2 to 7 times less often than any, gave another 1.26 times with the earlier screens. Their regions would have nearly all rows. Not built.
 - On five pivots of seed 73025, whose columns are independent, rules changed nothing, and proxies saved 11%.
+
+## The bounded pass of a large table
+
+With the faster main pass, levels 2 to 4 of seed 9103 took as long as all other levels: 47 of 110 s, on 4 million rows and four workers of one thread. Three routes of about 10 bits had the largest stages.
+Single runs on a loaded machine; CPU seconds count from the start of the process, and vary by about 15%.
+
+| Order | CPU seconds at level 4 | Bytes a row by then | Operations a row of the bounded pass | Routes | CPU seconds and bytes of the job |
+|---|---|---|---|---|---|
+| The bounded pass, the rules, the pivots | About 200 | About 1,150 | 2,970 | 30 | 404; 3,410 |
+| **The rules first**; kept | 165 | 975 | 1,460 | 16 | Not run to the end |
+| The pivots of over 12 bits first, then the bounded pass | 213 | 1,553 | 1,490 | 18 | 324; 2,743 |
+| Nearly all pivots first | 244 | 2,050 | 2 | 0 | 269; 2,164 |
+
+The first row's figures at level 4 are from a run with `--max-lhs 4`. The second row's include the rules' regions, which the pivots need anyway.
+
+- The candidates that needed unselective routes were extensions of two rules with too many violations for minority rows. We had first blamed the greedy choice of routes, and moved each candidate to
+  the most selective chosen route. That left the operations unchanged, and added 10% to the bytes.
+- **Selective pivots first** is the commit "Search the selective pivots of a large table before its low levels". On seed 9101 it sent 2,539 bytes a row instead of 3,321, in the same CPU time, but level 4 came after 209
+  CPU seconds instead of 147. Each of the nine listings of candidates then also sorts a cover of 700,000 sets, for 2 s on the driver.
+- The bounded pass still costs a fifth to a third of an ordinary job, and nothing of it serves the pivots. Its kernel is scalar.

@@ -82,6 +82,7 @@ final class LatticeSearch implements AutoCloseable {
   private boolean resumed;
 
   private boolean ranked;
+  private boolean nearRulesDecided;
   private boolean allLevelsTooLarge;
   private boolean singleLevelsOnly;
   private int deepestLevelBound;
@@ -370,8 +371,10 @@ final class LatticeSearch implements AutoCloseable {
     session.statistics.startStep(
         level == PairRegion.UNLIMITED ? "Regions of all levels" : "Candidates up to level " + level,
         pass.reason());
-    if (level == PairRegion.UNLIMITED && mainProgress == null) {
+    // Before a large table's bounded pass too, whose costliest candidates extend those rules.
+    if (targetLevel == PairRegion.UNLIMITED && level > getCheckedLevel() + 1 && !nearRulesDecided) {
       NearRuleSearch.decideRules(session, searchState, Objects.requireNonNull(lastSample), regions);
+      nearRulesDecided = true;
     }
     PassProgress progress =
         level == targetLevel && mainProgress != null

@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Decides the rules {@code c -> A} that few pairs violate, before the first pivot.
+ * Decides the rules {@code c -> A} that few pairs violate, before the first pass.
  *
  * <p>Such a rule leaves short candidates {@code c, X -> A}, which make {@code c} and the columns of
  * X branches of nearly every node. Once the cover has all violations of the rule, plans take it to
