@@ -62,3 +62,17 @@ After that, 14 to 90 pairs a row reach an unplanned node, at about 0.6 µs each.
 | A bitmap index for the selection of a node's sets. The sorted scan read 7 to 35 times what it selected | Selections took 2.2 s instead of 4.1, and 5.6 instead of 6.9, on two cold pivots. Kept |
 | A waiting pair is first tested against the tables of its node's ancestors | 4 to 25% fewer waiting pairs. Kept |
 | Eight times fewer kept plans; plans taken as eight times as costly; both, with four times longer lists | 8 to 12% slower |
+
+## The hard seeds, with all changes
+
+CPU seconds of one process on four threads, up to the last enumeration, with equal numbers of maximal sets. Single runs on a loaded machine. The new build also has [nearly true rules](near-rules.md), the kernel's faster loops, and
+the faster enumeration of the bounded passes.
+
+| Seed | Rows | Operations a row, old and new | CPU seconds, old and new |
+|---|---|---|---|
+| 73019 | 1 million | 35,647; 4,154 | 1,603; 347 |
+| 73025 | 1 million | 6,981; 2,401 | 608; 323 |
+| 9220 | 200,000 | 24,808; 5,847 | 453; 156 |
+
+Of 25 new seeds, 9220 had the most selectivity in columns of under 8 bits, beyond what any one lower column gives: 78 bits, against 71 for 73019. Seeds 9215 and 9223 have 78 and 77.
+Seed 73025 has 7 million maximal sets for 1 million rows. Its time goes to finding them: 28% of the samples were lookups, and 16% the removal of redundant sets.

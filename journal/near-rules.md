@@ -21,6 +21,10 @@ decided and verified items (`Implications`), and the step before the pivots only
 
 A prototype searched all rows for each rule, on one reducer for a heavy value. At 4 billion rows every value of an unselective column is heavy, so one rule would cost as many shuffles as all pivots.
 
+The first admission counted only shuffled rows. On 32 machines and 320 million rows of seed 9101, two rules then left the cluster idle for 11 and over 35 s, since each had a few groups of 100 MB or more, on one worker each.
+A group of over a million rows now also costs what the other reducers could do meanwhile. The formula is fitted to that one run, and has not been timed on a cluster. At 4 billion rows it refuses a rule with
+a conflicting value of over about 2.5 million rows, and so loses that rule's gain. Running the rules beside the first pivots would keep it; that is not built.
+
 **Proxies.** `part_id`, `part_assembly` and `part_family` have 5.7, 5.2 and 3.9 bits, and were three branches, each of which split all rows. The last has the pairs of the others, and in its region they add
 under 2 bits, which fit the tail.
 
@@ -63,6 +67,6 @@ The first row's figures at level 4 are from a run with `--max-lhs 4`. The second
 
 - The candidates that needed unselective routes were extensions of two rules with too many violations for minority rows. We had first blamed the greedy choice of routes, and moved each candidate to
   the most selective chosen route. That left the operations unchanged, and added 10% to the bytes.
-- **Selective pivots first** is the commit "Search the selective pivots of a large table before its low levels". On seed 9101 it sent 2,539 bytes a row instead of 3,321, in the same CPU time, but level 4 came after 209
+- **Selective pivots first** was a main pass of only the pivots of over 12 bits, limited to one shuffle for three columns. It was not kept. On seed 9101 it sent 2,539 bytes a row instead of 3,321, in the same CPU time, but level 4 came after 209
   CPU seconds instead of 147. Each of the nine listings of candidates then also sorts a cover of 700,000 sets, for 2 s on the driver.
 - The bounded pass still costs a fifth to a third of an ordinary job, and nothing of it serves the pivots. Its kernel is scalar.

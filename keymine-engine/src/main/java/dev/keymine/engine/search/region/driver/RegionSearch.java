@@ -90,7 +90,8 @@ public final class RegionSearch {
 
   /**
    * Returns what {@code task} costs, in shuffles of all rows, if the rows of a heavy value are
-   * shuffled again for each of {@code branchCount} branches.
+   * shuffled again for each of {@code branchCount} branches, and the other reducers wait for the
+   * largest group.
    */
   public double estimateShuffleCount(RegionTask task, int branchCount) {
     return wide.estimateShuffleCount(task, branchCount);

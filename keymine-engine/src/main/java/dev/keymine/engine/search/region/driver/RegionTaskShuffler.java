@@ -43,6 +43,13 @@ final class RegionTaskShuffler {
   /** The largest task may have this share of what a worker receives for all pivots. */
   private static final double MAX_RECEIVED_SHARE = 0.5;
 
+  /** A group of up to this many rows takes a few seconds. */
+  private static final double MAX_SHORT_GROUP_SIZE = 1 << 20;
+
+  // A row of a larger group costs (size / UNIT_GROUP_SIZE)^GROUP_COST_EXPONENT rows of a pivot.
+  private static final double UNIT_GROUP_SIZE = 256;
+  private static final double GROUP_COST_EXPONENT = 0.35;
+
   private final ClusterSession session;
   private final SearchState state;
   private final RowSample sample;
@@ -98,10 +105,27 @@ final class RegionTaskShuffler {
     ShuffleKey key = streams.createRouteKey(task.route());
     double recordBytes = createLayout(streams.getWideColumns(task.route())).getPlannedBytes();
     int bucketCount = countBuckets(session.rowCount * recordBytes);
-    return Arrays.stream(sample.estimateBucketRowCounts(key, task.scope(), bucketCount))
+    double[] rowCounts = sample.estimateBucketRowCounts(key, task.scope(), bucketCount);
+    double sentRowCount =
+        Arrays.stream(rowCounts)
             .map(rowCount -> rowCount * (rowCount > rowLimit ? branchCount : 1))
-            .sum()
-        / session.rowCount;
+            .sum();
+    double idleRowCount =
+        estimateIdleRowCount(
+            Arrays.stream(rowCounts).max().orElse(0), session.workers.listReducerIds().size());
+    return (sentRowCount + idleRowCount) / session.rowCount;
+  }
+
+  /**
+   * Returns the rows of a pivot that the other reducers could search while one searches a group of
+   * {@code groupSize} rows.
+   */
+  static double estimateIdleRowCount(double groupSize, int reducerCount) {
+    return groupSize <= MAX_SHORT_GROUP_SIZE
+        ? 0
+        : (reducerCount - 1)
+            * groupSize
+            * Math.pow(groupSize / UNIT_GROUP_SIZE, GROUP_COST_EXPONENT);
   }
 
   /**
