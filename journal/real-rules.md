@@ -57,6 +57,11 @@ whose result has the fewest values; only the inverses of a product are dropped.
 - The form of a column comes from 256 rows. In a sorted table those may hold one value, and an id then looks like any other number.
 - A result of an earlier release has no sample. Its rules are derived from its items and distinct counts with the same statistic, as if all values were equally frequent.
 
+## The exceptions of a decomposition
+
+The main table first joined each dimension on its key and on `IS NOT DISTINCT FROM` for every other column. On 1.5 million freight rows that took 8.6 s with one configuration of PostgreSQL,
+and had not ended after a minute without parallel workers, presumably because each condition shrank the estimate until nested loops looked cheap. The joins now have only the keys, and one filter compares the rest, which takes 5.2 s there.
+
 ## The rows to blame
 
 A listing of a contract takes the rows outside each majority, as a listing of one rule does, and merges them by position on disk. An order of two lines has no majority. Its wrong row

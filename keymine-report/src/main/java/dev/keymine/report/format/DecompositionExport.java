@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** A {@link Decomposition} as PostgreSQL statements that leave the source table unchanged. */
 final class DecompositionExport {
@@ -81,7 +80,9 @@ final class DecompositionExport {
     appendTable(
         names.getLast(),
         "One row for each source row" + (hasExceptions ? " that is no exception" : ""),
-        hasExceptions ? formatMatches(names, mainColumns, "JOIN") : formatSelect("", mainColumns),
+        hasExceptions
+            ? formatMatches(names, mainColumns, "IS TRUE")
+            : formatSelect("", mainColumns),
         mainColumns,
         decomposition.primaryKey());
     for (ExportedKeys.Key key : keys.realKeys()) {
@@ -136,51 +137,47 @@ final class DecompositionExport {
 
   private TableName appendExceptions(List<TableName> names) {
     TableName name = reserveName("exceptions");
-    List<Decomposition.Table> tables = decomposition.tables();
-    String condition =
-        IntStream.range(0, tables.size())
-            .filter(i -> tables.get(i).hasExceptions())
-            .mapToObj(i ->
-                "t%d.%s IS NULL"
-                    .formatted(
-                        i + 1,
-                        SqlIdentifiers.quote(listNames(tables.get(i).keyColumns()).getFirst())))
-            .collect(Collectors.joining(" OR "));
     appendTable(
         name,
         "The source rows that differ from their row of one of these tables, or have none",
-        formatMatches(names, allColumns, "LEFT JOIN") + "\n  WHERE " + condition,
+        formatMatches(names, allColumns, "IS NOT TRUE"),
         allColumns,
         Optional.empty());
     return name;
   }
 
   /**
-   * Returns a query that joins each source row with the equal row of each table with exceptions.
+   * Returns a query for the source rows that equal their row of each table with exceptions, or for
+   * the others. The joins have only the keys: with further conditions PostgreSQL expects one row,
+   * and chooses nested loops that take minutes for a million.
    */
-  private String formatMatches(List<TableName> names, BitSet columns, String joinKind) {
+  private String formatMatches(List<TableName> names, BitSet columns, String truthTest) {
     StringBuilder query =
         new StringBuilder(
             "SELECT " + qualifyColumns(columns) + "\n  FROM " + formatSource(allColumns));
+    List<String> comparisons = new ArrayList<>();
     for (int i = 0; i < decomposition.tables().size(); i++) {
       Decomposition.Table table = decomposition.tables().get(i);
       if (table.hasExceptions()) {
         String alias = "t" + (i + 1);
-        String condition =
-            table.columns().stream()
-                .mapToObj(column ->
-                    "%1$s.%2$s %3$s source.%2$s"
-                        .formatted(
-                            alias,
-                            SqlIdentifiers.quote(reader.getColumnNames().get(column)),
-                            table.keyColumns().get(column) ? "=" : "IS NOT DISTINCT FROM"))
-                .collect(Collectors.joining("\n    AND "));
-        query.append(
-            "\n  %s %s %s\n    ON %s"
-                .formatted(joinKind, SqlIdentifiers.quote(names.get(i)), alias, condition));
+        query
+            .append("\n  LEFT JOIN " + SqlIdentifiers.quote(names.get(i)) + " " + alias + " ON ")
+            .append(String.join(" AND ", listComparisons(alias, table, table.keyColumns())));
+        comparisons.addAll(listComparisons(alias, table, table.columns()));
       }
     }
-    return query.toString();
+    return query + "\n  WHERE (" + String.join("\n    AND ", comparisons) + ") " + truthTest;
+  }
+
+  private List<String> listComparisons(String alias, Decomposition.Table table, BitSet columns) {
+    return columns.stream()
+        .mapToObj(column ->
+            "%1$s.%2$s %3$s source.%2$s"
+                .formatted(
+                    alias,
+                    SqlIdentifiers.quote(reader.getColumnNames().get(column)),
+                    table.keyColumns().get(column) ? "=" : "IS NOT DISTINCT FROM"))
+        .toList();
   }
 
   /** Returns the relation {@code source}, in which each of {@code columns} has its own name. */
