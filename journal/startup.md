@@ -73,3 +73,8 @@ The job is `planted` with 400,000 rows, and its result was exact each time.
 | 36 MB heap, also without profile replay (the default for 1,000 workers in 125 GiB) | 6.3 s | 69 | 91 / 100 | 18 s |
 
 A worker uses about 0.55 s of CPU to start.
+
+## A cache of another build
+
+We had assumed that the JVM ignores a cache whose jars have changed. A build that was copied over an installation of the same version failed with `NoSuchMethodError` between two classes of the kernel:
+JDK 25.0.3 had loaded some classes from the old cache, although the jars had other sizes. Compatible signatures would have mixed two builds silently. The directory of the caches now has the build's id in its name.

@@ -2,8 +2,11 @@
 # Sourced with $home set to the installation. journal/startup.md has the measurements.
 source "$home/bin/find-jdk.sh"
 
-[[ $(<"$JAVA_HOME/release") =~ JAVA_(RUNTIME_)?VERSION=\"([^\"]*)\" ]]
-aot_directory=$home/aot/${BASH_REMATCH[2]}
+# JDK 25.0.3 also accepts the cache of other jars, and would then mix the classes of two builds.
+set_aot_directory() {
+  [[ $(<"$JAVA_HOME/release") =~ JAVA_(RUNTIME_)?VERSION=\"([^\"]*)\" ]]
+  aot_directory=$home/aot/${BASH_REMATCH[2]}-$(<"$home/lib/build-id")
+}
 
 # Sets the array java_options for the role $1 (profile, worker, coordinator or client), with any
 # further arguments before the user's options.

@@ -84,6 +84,31 @@ final class InstallationTest {
   }
 
   @Test
+  void usesNoCacheOfAnotherBuild() throws Exception {
+    Path source = ProcessResult.ROOT.resolve("build/keymine");
+    Path home = Files.createDirectory(directory.resolve("replaced"));
+    ProcessResult.runCommand(
+            directory,
+            Map.of(),
+            Path.of("cp"),
+            "-R %1$s/bin %1$s/lib %1$s/aot %2$s".formatted(source, home))
+        .requireOutput();
+    Files.writeString(home.resolve("lib/build-id"), "another-build\n");
+    Files.writeString(home.resolve("bin/train-aot-caches"), "#!/bin/sh\necho training >&2\n");
+    Map<String, String> variables =
+        Map.of("KEYMINE_AOT", "1", "KEYMINE_JAVA_OPTIONS", "-Xlog:class+load:file=classes.log");
+
+    ProcessResult result =
+        ProcessResult.runCommand(directory, variables, home.resolve("bin/keymine"), PROFILE);
+
+    assertThat(result.requireOutput()).isEqualTo(EXPECTED.requireOutput());
+    assertThat(result.errors()).contains("training");
+    assertThat(directory.resolve("classes.log"))
+        .content()
+        .contains("dev.keymine.cli.Main source: file:");
+  }
+
+  @Test
   void ignoresCacheThatDoesNotFitSilently() throws Exception {
     Map<String, String> variables =
         Map.of("KEYMINE_JAVA_OPTIONS", "-XX:+UseCompactObjectHeaders -XX:+UseG1GC");
