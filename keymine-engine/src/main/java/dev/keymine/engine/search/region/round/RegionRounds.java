@@ -209,7 +209,8 @@ public final class RegionRounds implements AutoCloseable {
             feed,
             workerId,
             session.client.call(workerId, new SyncSets(session.tag, position, feed.shared)));
-        collector.flushSets();
+        // The caller has a reducer's slot, which stays idle if its round ends during a wait.
+        collector.tryFlushSets();
       }
       return position.segmentCount();
     } catch (KeymineException e) {

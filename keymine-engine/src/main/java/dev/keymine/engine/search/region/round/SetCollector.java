@@ -40,6 +40,17 @@ public final class SetCollector {
     Futures.runWithPermits(flushPermit, 1, this::addQueuedReports);
   }
 
+  /** Leaves the queued sets to a later flush if one is running, since that may take seconds. */
+  void tryFlushSets() {
+    if (flushPermit.tryAcquire()) {
+      try {
+        addQueuedReports();
+      } finally {
+        flushPermit.release();
+      }
+    }
+  }
+
   void addFeed(SetFeed feed) {
     feeds.add(feed);
   }
