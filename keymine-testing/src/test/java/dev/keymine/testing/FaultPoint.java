@@ -16,6 +16,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.rule.protocol.SampleGroups;
 import dev.keymine.engine.search.fingerprint.protocol.CheckFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.FetchFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.ReleaseFingerprints;
@@ -77,7 +78,10 @@ enum FaultPoint implements FaultSite {
   RETAIN_SEND(PackRows.class, "seed"),
   RETAIN_BLOCK(PullSlice.class, "seed"),
   NARROW_TAILS(FetchFingerprints.class, ""),
-  NARROW_RELEASE(ReleaseFingerprints.class, "seed");
+  NARROW_RELEASE(ReleaseFingerprints.class, "seed"),
+  RULE_SAMPLE(SampleGroups.class, "seed"),
+  RULE_CHECK(SortFingerprints.class, "rules"),
+  RULE_SEND(PackRows.class, "rules");
 
   final Routing routing;
   final Class<?> requestType;
@@ -101,7 +105,8 @@ enum FaultPoint implements FaultSite {
       return phase;
     }
     if (stream.layout().hasRowCount()) {
-      return "explain";
+      // A profile counts the violations of its rules with the same records as an explanation.
+      return phase.equals("check") ? "explain" : phase;
     }
     return phase + (stream.conflicts() != null ? "/suspects" : "/wide");
   }
