@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,7 +73,11 @@ class WebPageTest extends WebTestBase {
     browser.clickLabel("orders");
     browser.typeText("contract", "keys: [{columns: [order, line]}, {columns: [order]}]");
     browser.clickLabel("Run contract");
-    assertThat(browser.waitForText("Failed: 1 of 2 rules")).contains(", row 1: ");
+    assertThat(browser.waitForText("Failed: 1 of 2 rules"))
+        .containsAnyOf(
+            IntStream.range(0, 300) // The example may be any order.
+                .mapToObj(i -> ", row %d: %d\n".formatted(4 * i % ROWS_PER_SHARD + 1, i))
+                .toArray(String[]::new));
     assertThat(browser.listTexts("h1 .badge.failed")).containsExactly("contract failed");
     browser.saveScreenshot("check");
     browser.clickLabel("Jobs");
