@@ -50,6 +50,19 @@ a lookup of three columns) and a sorted stock snapshot without a surrogate key. 
 An absolute `max_violations` failed on five times the rows, so the tolerance is a percentage. Dropping every inverse of a formula would lose `(start, end) -> days`,
 whose result has the fewest values; only the inverses of a product are dropped.
 
+## The cost on tables without rules
+
+The first version was timed on tables that have rules and a small key. On the benchmark's shapes it took up to 17 times the whole job of 0.4.0.
+
+| Cause | Shapes | Change |
+|---|---|---|
+| Each prefix was grouped from scratch on all sampled rows, up to six columns | `less_skewed`, `versions`, `counter_bits`, `star` | `PrefixGroups` reuses the shared prefix. An eighth of the rows is tried first, and suffices for an LHS with few values. The levels of keys alone scale with the table. |
+| Thousands of true keys, each tested beside all earlier ones | `remainders` | The 16 strongest |
+| No sampled pair differs on a nearly constant RHS, so every such rule went to the full test | `one_hot_wide` | `MinorityScreen` bounds the test from the minority rows |
+
+Still slow: `repeated_rows` sends 2,048 accidental candidates a level to the full test. They are ordered by their rate of violations, so a lower limit would drop the broken real rules first;
+they need an order by strength, as keys have.
+
 ## Not solved
 
 - `fnlwgt -> sex, race` in Adult passes, and its labels reject it. A preference of 98% cannot be told from a rule with 2% of errors.

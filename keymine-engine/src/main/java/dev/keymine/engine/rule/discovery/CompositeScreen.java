@@ -3,6 +3,7 @@ package dev.keymine.engine.rule.discovery;
 import dev.keymine.common.Compute;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.RealRule;
+import dev.keymine.lattice.RealRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,6 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class CompositeScreen {
   /** The most left-hand sides of one level: all triples of 85 columns. */
   private static final int MAX_LHS_COUNT = 100_000;
+
+  /** A level of keys alone has at most one LHS for this many values of the table, or this many. */
+  private static final int VALUES_PER_KEY_LHS = 256;
+
+  private static final int MIN_KEY_LHS_LIMIT = 8192;
+
+  /** This fraction of the sampled rows has enough pairs for an LHS with few values. */
+  private static final int HEAD_DIVISOR = 8;
 
   /** The most rates of one level, which take 4 bytes each. */
   private static final int MAX_RATE_COUNT = 1 << 22;
@@ -41,8 +50,13 @@ final class CompositeScreen {
   private final double[] agreeRates;
   private Map<ColumnSet, LhsScreen.Outcome> lastLevel = new LinkedHashMap<>();
 
-  /** A rule to test, and the pairs of sampled rows that agree on its LHS. */
-  record Candidate(Proposal rule, double pairCount, double differenceRate) {}
+  /**
+   * A rule to test.
+   *
+   * @param pairCount the pairs of sampled rows that agree on its LHS
+   * @param violationRate their share that violates it; for a key, their ratio to those of chance
+   */
+  record Candidate(Proposal rule, double pairCount, double violationRate) {}
 
   private record Screened(
       ColumnSet lhs, LhsScreen.@Nullable Outcome outcome, List<Candidate> candidates) {}
@@ -92,10 +106,17 @@ final class CompositeScreen {
     prefixes.forEach(prefix -> closures.put(prefix, rules.computeClosure(prefix)));
     List<int[]> extensions = new ArrayList<>();
     long lhsCount = 0;
+    int lhsLimit =
+        prefixes.isEmpty() || prefixes.getFirst().size() < RealRules.MAX_LEVEL
+            ? MAX_LHS_COUNT
+            : Math.clamp(
+                judge.tableRowCount * judge.columnCount / VALUES_PER_KEY_LHS,
+                MIN_KEY_LHS_LIMIT,
+                MAX_LHS_COUNT);
     for (ColumnSet prefix : prefixes) {
       extensions.add(listExtensions(prefix, closures));
       lhsCount += extensions.getLast().length;
-      if (lhsCount > MAX_LHS_COUNT) {
+      if (lhsCount > lhsLimit) {
         return null;
       }
     }
@@ -104,26 +125,19 @@ final class CompositeScreen {
     }
     List<List<Screened>> results = new ArrayList<>();
     prefixes.forEach(_ -> results.add(new ArrayList<>()));
+    RowGroups headRows =
+        RowGroups.of(Arrays.copyOf(rows.rows(), rows.getRowCount() / HEAD_DIVISOR));
+    int[] comparedColumns = includesDependencies ? rhsColumns : new int[0];
     var _ =
         compute.runWithStates(
             prefixes.size(),
-            () -> new LhsScreen(judge.sample),
+            () -> new ExtensionScreen(judge.sample, rows, headRows, comparedColumns),
             (screen, i) -> {
               ColumnSet prefix = prefixes.get(i);
-              RowGroups groups =
-                  extensions.get(i).length == 0 ? rows : judge.groupRows(rows, prefix);
-              // Beyond this many repeats, an LHS is no key.
-              int repeatLimit =
-                  LhsScreen.MAX_COMPARED_COUNT
-                      + (int) (Proposal.MAX_KEY_VIOLATION_SHARE * rows.getRowCount());
+              int[] prefixColumns = Arrays.stream(columns).filter(prefix::contains).toArray();
               for (int column : extensions.get(i)) {
                 ColumnSet lhs = prefix.with(column);
-                LhsScreen.Outcome outcome =
-                    screen.screenLhs(
-                        groups,
-                        column,
-                        repeatLimit,
-                        includesDependencies ? rhsColumns : new int[0]);
+                LhsScreen.Outcome outcome = screen.screenLhs(prefixColumns, column);
                 results
                     .get(i)
                     .add(
@@ -175,7 +189,13 @@ final class CompositeScreen {
     Proposal key = new Proposal(lhs, RealRule.KEY);
     if (outcome.repeatCount() <= key.computeViolationLimit(rowCount)
         && separatesPairs(lhsColumns, outcome, subsets, RealRule.KEY)) {
-      candidates.add(new Candidate(key, outcome.pairCount(), 0));
+      double expectedCount =
+          IntStream.range(0, lhsColumns.length)
+              .mapToDouble(i -> subsets.get(i).pairCount() * agreeRates[lhsColumns[i]])
+              .min()
+              .orElseThrow();
+      candidates.add(
+          new Candidate(key, outcome.pairCount(), (outcome.pairCount() + 1) / expectedCount));
     }
     for (int i = 0; i < rhsColumns.length && outcome.repeatCount() >= MIN_PAIR_COUNT; i++) {
       int rhs = rhsColumns[i];

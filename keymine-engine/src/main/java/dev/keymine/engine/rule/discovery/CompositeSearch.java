@@ -3,6 +3,7 @@ package dev.keymine.engine.rule.discovery;
 import dev.keymine.common.Compute;
 import dev.keymine.engine.rule.discovery.CompositeScreen.Candidate;
 import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Evidence;
 import dev.keymine.lattice.RealRules;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,9 @@ final class CompositeSearch {
 
   /** The most candidates of one level that are tested. */
   private static final int MAX_TESTED_COUNT = 2048;
+
+  /** Each key is tested beside all earlier ones. Only an artificial table has more than a few. */
+  private static final int MAX_KEY_COUNT = 16;
 
   /** The most rules with several LHS columns that are proposed. */
   private static final int MAX_ACCEPTED_COUNT = 256;
@@ -101,11 +105,14 @@ final class CompositeSearch {
                     && !isRefuted.test(each.rule())
                     && !rules.implies(each.rule()))
             .sorted(
-                Comparator.comparingDouble(Candidate::differenceRate)
-                    .thenComparingDouble(each -> keys ? each.pairCount() : -each.pairCount()))
+                Comparator.comparingDouble(Candidate::violationRate)
+                    .thenComparingDouble(each -> -each.pairCount()))
             .toList();
-    truncated |= open.size() > MAX_TESTED_COUNT;
-    return open.subList(0, Math.min(open.size(), MAX_TESTED_COUNT));
+    int limit = keys ? MAX_KEY_COUNT - listCompositeKeys().size() : MAX_TESTED_COUNT;
+    truncated |=
+        open.size() > limit
+            && (!keys || open.get(limit).violationRate() <= Evidence.MAX_VIOLATION_RATIO);
+    return open.subList(0, Math.min(open.size(), limit));
   }
 
   private void addKeys(List<Candidate> candidates) {
@@ -118,7 +125,8 @@ final class CompositeSearch {
                 .mapToObj(judge::getRole)
                 .max(Comparator.naturalOrder())
                 .orElseThrow());
-    List<Proposal> keys = acceptRules(candidates, isReal, order);
+    List<Proposal> keys =
+        acceptRules(candidates, isReal, order.thenComparingDouble(Candidate::pairCount));
     for (Proposal key : keys) {
       rows = rows.dropRepeats(numberGroups(key.lhs()));
     }

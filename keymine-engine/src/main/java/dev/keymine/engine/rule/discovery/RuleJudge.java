@@ -25,10 +25,10 @@ final class RuleJudge {
   private static final double MAX_COLLIDING_SHARE = 0.01;
 
   final GroupSample sample;
+  final long tableRowCount;
   final int columnCount;
   final ColumnSet emptySet;
   private final List<ColumnStatistics> statistics;
-  private final long tableRowCount;
   private final boolean nullsDistinct;
 
   /** {@code statistics} is by table index. */

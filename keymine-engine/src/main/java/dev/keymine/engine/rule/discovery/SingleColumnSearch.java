@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes the rules with one LHS column. Of columns that nearly determine each other, one
@@ -53,6 +54,9 @@ final class SingleColumnSearch {
   private final int[] repeatCounts;
   private final int[] representatives;
 
+  /** By column; see {@link MinorityScreen#findMinorityRows}. */
+  private final int[] @Nullable [] minorityRows;
+
   /**
    * Finds the dependencies that are real among {@code rows}, and the representatives.
    *
@@ -72,6 +76,10 @@ final class SingleColumnSearch {
     groupCounts = new int[judge.columnCount];
     repeatCounts = new int[judge.columnCount];
     violationCounts = new int[judge.columnCount][judge.columnCount];
+    minorityRows = new int[judge.columnCount][];
+    compute.runAll(
+        judge.columnCount,
+        rhs -> minorityRows[rhs] = MinorityScreen.findMinorityRows(rows, judge.sample.getIds(rhs)));
     var _ =
         compute.runWithStates(
             judge.columnCount, () -> new LhsScreen(judge.sample), this::testColumn);
@@ -164,11 +172,19 @@ final class SingleColumnSearch {
     RowGroups groups = rows.refineGroups(judge.sample.getIds(lhs));
     groupCounts[lhs] = groups.count();
     repeatCounts[lhs] = groups.countRepeats();
-    int[] others = IntStream.range(0, judge.columnCount).filter(rhs -> rhs != lhs).toArray();
-    float[] rates = screen.screenLhs(rows, lhs, Integer.MAX_VALUE, others).differenceRates();
-    for (int rhs : others) {
-      Proposal rule = new Proposal(judge.emptySet.with(lhs), rhs);
-      if (rates[rhs] <= MAX_SCREENED_RATE && !isRefuted.test(rule)) {
+    int[] compared =
+        IntStream.range(0, judge.columnCount).filter(rhs -> minorityRows[rhs] == null).toArray();
+    float[] rates = screen.screenLhs(rows, lhs, Integer.MAX_VALUE, compared).differenceRates();
+    MinorityScreen minorityScreen = new MinorityScreen(rows, judge.sample.getIds(lhs));
+    ColumnSet lhsSet = judge.emptySet.with(lhs);
+    for (int rhs = 0; rhs < judge.columnCount; rhs++) {
+      int[] minority = minorityRows[rhs];
+      Proposal rule = new Proposal(lhsSet, rhs);
+      if (rhs != lhs
+          && (minority == null
+              ? rates[rhs] <= MAX_SCREENED_RATE
+              : minorityScreen.mayBeReal(minority))
+          && !isRefuted.test(rule)) {
         DependencyTrials trials = judge.createTrials(rows, lhs, groups, rhs);
         if (judge.isRealDependency(rule, groups, trials, List.of())) {
           collisionCounts[lhs][rhs] = trials.countCollisions().valueCount();
