@@ -62,7 +62,8 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | Cluster | [transport](transport.md) | Transport between nodes |
 | | [short-copies](short-copies.md) | A wrong answer from a miscompiled copy in the message codec |
 | | [exchange](exchange.md) | The exchange against the network's limit, and one stage runner |
-| | [pull-exchange](pull-exchange.md) | A design: reducers pull, sets and progress share a log, and heavy values are cells |
+| | [pull-exchange](pull-exchange.md) | The design: reducers pull, sets and progress share a log, and heavy values are cells |
+| | [exchange-on-32-machines](exchange-on-32-machines.md) | That exchange as built, its times against 0.4.0, and a design of narrow records |
 | | [failure-detection](failure-detection.md) | Telling a busy link from a failed worker |
 | | [raft-transport](raft-transport.md) | Ratis over the node transport |
 | | [rejoin-guard](rejoin-guard.md) | Rejoining with an empty or old disk |

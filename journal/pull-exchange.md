@@ -1,6 +1,6 @@
 # A pull exchange, set logs and heavy cells
 
-**Status: a design, with a model and one microbenchmark. None of it is built.** It is to replace the waves of [exchange](exchange.md) and [overlapping-waves](overlapping-waves.md).
+This is the design. [exchange-on-32-machines](exchange-on-32-machines.md) says what was built, and has the measurements. It replaced the waves of [exchange](exchange.md) and [overlapping-waves](overlapping-waves.md).
 
 ## Problem
 
