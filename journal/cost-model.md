@@ -58,3 +58,8 @@ over a third of its timeout. So `TimeoutPolicy` ends a pass early only on eviden
 | adult | 1.28 s, 41 checks | 1.11 s, 4 checks |
 | `funnel` | 3.35 s, 3 checks | 3.61 s, 15 checks |
 | A planted warehouse table, 1 million rows | 5.1 s, 46 checks | 5.1 s, 46 checks |
+
+## Single checks after a stall
+
+On two of four seeds of `one_hot_wide`, the witnesses were suspended shortly before their end. The regions stalled, the witnesses resumed and finished, and the regions then ran again,
+for over two minutes: a left-hand side of 100 columns is one path of 100 plans. Release 0.4.0 had finished with 200 single checks. They now follow witnesses that have run to their end.

@@ -294,7 +294,7 @@ final class LatticeSearch implements AutoCloseable {
               searchState,
               regions.getFingerprintValidator(),
               costs);
-      stallGuard = new StallGuard(nanoClock, costs, basis.getWitnessSearch(), isOverdue);
+      stallGuard = new StallGuard(nanoClock, costs, basis, isOverdue);
       if (basis.searchLattice(targetLevel, isOverdue)) {
         searchState.finished = searchState.finished.addLevel(targetLevel);
       }

@@ -2,6 +2,7 @@ package dev.keymine.engine.search;
 
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.search.cost.CostModel;
+import dev.keymine.engine.search.fingerprint.driver.BasisSearch;
 import dev.keymine.engine.search.witness.driver.MaximalWitnessSearch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -23,23 +24,25 @@ final class StallGuard {
 
   private final LongSupplier nanoClock;
   private final CostModel costs;
+  private final BasisSearch basis;
   private final MaximalWitnessSearch witnesses;
   private final BooleanSupplier isOverdue;
   private double minStallSeconds = MIN_STALL_SECONDS;
 
   /** No witness is looked for once {@code isOverdue}. */
   StallGuard(
-      LongSupplier nanoClock,
-      CostModel costs,
-      MaximalWitnessSearch witnesses,
-      BooleanSupplier isOverdue) {
+      LongSupplier nanoClock, CostModel costs, BasisSearch basis, BooleanSupplier isOverdue) {
     this.nanoClock = nanoClock;
     this.costs = costs;
-    this.witnesses = witnesses;
+    this.basis = basis;
+    witnesses = basis.getWitnessSearch();
     this.isOverdue = isOverdue;
   }
 
-  /** Returns the result of {@code searchPivots}, or false if it stalls. */
+  /**
+   * Returns the result of {@code searchPivots} or, if it stalls, whether single checks have
+   * finished the job's levels.
+   */
   boolean runPass(PassProgress progress, BooleanSupplier searchPivots) {
     if (!witnesses.isSuspended()) {
       return searchPivots.getAsBoolean();
@@ -60,7 +63,9 @@ final class StallGuard {
     }
     minStallSeconds = STALL_GROWTH * stallSeconds;
     witnesses.resumeSearch(stallSeconds * workPerSecond, isOverdue);
-    return false;
+    return !witnesses.isSuspended()
+        && !isOverdue.getAsBoolean()
+        && basis.checkCandidates(costs.getLevel());
   }
 
   private long measureStallNanos(PassProgress progress, long startNanos) {

@@ -104,7 +104,8 @@ public final class BasisSearch {
         || (!startsLocally && witnesses.addWitnesses(isOverdue) && checkCandidates(level));
   }
 
-  private boolean checkCandidates(int level) {
+  /** The same as {@link #searchLattice}, on the present cover and without looking for witnesses. */
+  public boolean checkCandidates(int level) {
     ColumnSet columns = state.universe.without(ItemBlock.KEY_BIT);
     List<Region> parts = new Region(state.space.getEmptySet(), columns, level).splitRegion();
     List<Region> regions = parts.subList(1, parts.size());
