@@ -1,4 +1,8 @@
-# H28 (partly fixed): a NULL block with some independent NULLs costs a shuffle for each subset
+# H28: a NULL block with some independent NULLs costs a shuffle for each subset
+
+**Status.** [Cells](pull-exchange.md#what-was-built) have replaced the first fix, which the rest of this entry describes, and close its open case. Holders combine any repeated tuple, and the rows that are left go in blocks.
+A million rows with 16 such columns of 10,000 values, 2% independent NULLs, six columns of 5 values and one of 1,000 took 14 wide shuffles on four workers of 100 MB, where the higher limit leaves no value heavy. With the limit forced to 3%,
+200,000 of those rows took 30; the million were stopped after 200 s on an overloaded machine. The expected failure is now an ordinary test, and `CellPropertyTest` replaces `FrequentTuplesPropertyTest`.
 
 **Found by** an independent tester of the core, on the table of [H3](bug-h3-null-block-shuffles.md) with each of the 16 columns also NULL on 2% of the other rows. Four workers of 100 MB needed 1,747 wide shuffles and 143 s, against 16
 without those NULLs. With 10%, the job was unfinished after 425 s.

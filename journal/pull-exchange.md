@@ -89,7 +89,7 @@ In the trace, four times the rows replaced about 1.9 million of a pivot's 1.1 mi
 ## 3. Heavy values are cells
 
 A **cell** is the rows with given codes in some columns, with its region. The route of a stage omits the values that are too large for a task, and each becomes a cell.
-Cells are planned after the light values of all pivots, when the cover is nearly final.
+The model below came first. [What was built](#what-was-built) differs from it, and has the measurements.
 
 ### The model
 
@@ -127,6 +127,40 @@ The model is optimistic in its final cover, and pessimistic in its small table, 
 
 All of this is one kind of task: **the pairs between two sets of rows of a cell**, either of which may be empty or local. That also covers the new rows of a next night, and the minority rows of a bounded pass.
 A column that is constant on a cell, as the holders' counts show, joins its path, and leaves no rest.
+
+### What was built
+
+[The architecture](../docs/architecture.md#heavy-values) describes it. It replaces the splits for balance, the refinements, the scan for constants, the narrow check of a heavy route, the frequent tuples and the spread rows.
+
+| Decision | Why |
+|---|---|
+| Holders pack a cell once, and a task is several runs of its blocks | Copying rows into tasks would multiply the holders' work and memory. The tasks are also designed from exact sizes, so a wrong estimate of the combiner cannot overfill one |
+| A projective plane, not pairs of blocks | A cell of t times the limit is sent about t + 1 times instead of 2t - 1, and two rows of different parts meet only once |
+| A row's block is a hash of its combined columns, not of its position | After a fault a holder may keep other rows of a tuple, while finished tasks stay finished. By position, a pair could move into a finished task |
+| The scan returns example rows | Their agree sets prove the constants, and refute all other right-hand sides for the path, so no narrow shuffle is needed |
+| The other rows of a cell with few partners are sent once | The model left them on their holders. That needs tasks that prefer a worker, which the queue lacks |
+
+**Measured** on three worker processes with the limit forced to 3% of the table in both builds, in single runs on a loaded machine, so without times. The natural tables have 102,000 rows, and `skewed_columns.py` 200,000.
+The old build splits by hash buckets. Each result has the same canonical output in both. The cells give heavy MB; wide shuffles; `search_work` in millions.
+
+| Table | Light MB | Old | Cells | Heavy share, old and new |
+|---|---|---|---|---|
+| `natural` 9101 | 207 | 161; 161; 392 | 98; 164; 345 | 44%, 32% |
+| `natural` 9102 | 168 | 180; 210; 377 | 74; 108; 279 | 52%, 31% |
+| `natural` 9103 | 191 | 506; 576; 702 | 90; 146; 308 | 73%, 32% |
+| `natural` 9104 | 103 | 139; 212; 409 | 54; 120; 305 | 57%, 34% |
+| `skewed_columns.py` | 5 | 15; 52; 151 | 131; 11; 566 | 75%, 96% |
+| The same, with fewer later branches assumed (kept) | 5 | | 18; 47; 160 | 78% |
+| `natural` 9103, likewise | 189 | | 106; 181; 323 | 36% |
+
+The other three seeds were not run again after that change. The target of a quarter is missed with whole records, as the model predicted. The gain of the higher limit was not measured: the model has 2 to 3 times fewer heavy records at 3% than at 1%.
+Blocks, partners and the combiner were not measured apart.
+
+- **Waiting for the light values of all pivots gained nothing.** With it, seeds 9101 and 9103 sent 99 and 101 MB, against 98 and 90. The sets of a later pivot differ on the earlier one, so they cannot remove a branch of its cells.
+  It would also have kept a pass from ending at its work limit. It was removed.
+- **The first estimate of a split was too high.** It gave a value that is still heavy as many branches as its cell, at every depth, and so chose blocks for the largest cells of `skewed_columns.py`. There the old build needed only 1.4 shuffles for a split.
+  A value now keeps the branches by the eighth power of its share of the cell, so only columns that leave the rows together, as in H28, look expensive. No other exponent was tried.
+- **Counting the repeated search of the copies** (0.1 of a sent record for each branch) made no difference on seeds 9101 and 9103: 101 and 90 MB without it, against 98 and 90.
 
 ### Narrow records and true agree sets
 

@@ -35,6 +35,12 @@ final class CellPlanner {
    */
   private static final double MAX_MINORITY_SHARE = 0.25;
 
+  /**
+   * A split finds sets that remove later branches, unless it leaves its rows together. So a value
+   * is assumed to keep the branches by this power of its share of the cell.
+   */
+  private static final int BRANCH_DECAY_EXPONENT = 8;
+
   private final ClusterSession session;
   private final SearchSpace space;
   private final RowSample rows;
@@ -160,7 +166,7 @@ final class CellPlanner {
         * (1 + BRANCH_COST * branchCount * partnerCount / recordCount);
   }
 
-  /** A value that is still heavy is assumed to have as many branches, at each further split. */
+  /** A value that is still heavy is split again, or sent in blocks. */
   private double estimateSplitCost(List<Branch> branches) {
     int branchCount = branches.size();
     double cost = branchCount * recordCount * (1 + BRANCH_COST);
@@ -170,8 +176,10 @@ final class CellPlanner {
           double depth =
               Math.log(valueCount / design.taskSize())
                   / Math.max(1e-3, Math.log(recordCount / valueCount));
+          double laterBranchCount =
+              1 + (branchCount - 1) * Math.pow(valueCount / recordCount, BRANCH_DECAY_EXPONENT);
           double splitCost =
-              valueCount * Math.pow(branchCount, Math.ceil(depth)) * (1 + BRANCH_COST);
+              valueCount * Math.pow(laterBranchCount, Math.ceil(depth)) * (1 + BRANCH_COST);
           double blockCost =
               design.computeSentSize(valueCount, 0) * (1 + BRANCH_COST * branchCount);
           cost += Math.min(splitCost, blockCost) - valueCount * (1 + BRANCH_COST);
