@@ -143,17 +143,15 @@ A column that is constant on a cell, as the holders' counts show, joins its path
 **Measured** on three worker processes with the limit forced to 3% of the table in both builds, in single runs on a loaded machine, so without times. The natural tables have 102,000 rows, and `skewed_columns.py` 200,000.
 The old build splits by hash buckets. Each result has the same canonical output in both. The cells give heavy MB; wide shuffles; `search_work` in millions.
 
-| Table | Light MB | Old | Cells | Heavy share, old and new |
-|---|---|---|---|---|
-| `natural` 9101 | 207 | 161; 161; 392 | 98; 164; 345 | 44%, 32% |
-| `natural` 9102 | 168 | 180; 210; 377 | 74; 108; 279 | 52%, 31% |
-| `natural` 9103 | 191 | 506; 576; 702 | 90; 146; 308 | 73%, 32% |
-| `natural` 9104 | 103 | 139; 212; 409 | 54; 120; 305 | 57%, 34% |
-| `skewed_columns.py` | 5 | 15; 52; 151 | 131; 11; 566 | 75%, 96% |
-| The same, with fewer later branches assumed (kept) | 5 | | 18; 47; 160 | 78% |
-| `natural` 9103, likewise | 189 | | 106; 181; 323 | 36% |
+| Table | Light MB | Old | Cells, first estimate of a split | Cells, as kept | Heavy share, old and kept |
+|---|---|---|---|---|---|
+| `natural` 9101 | 207 | 161; 161; 392 | 98; 164; 345 | 92; 156; 341 | 44%, 31% |
+| `natural` 9102 | 168-173 | 180; 210; 377 | 74; 108; 279 | 84; 148; 292 | 52%, 33% |
+| `natural` 9103 | 189-191 | 506; 576; 702 | 90; 146; 308 | 106; 181; 323 | 73%, 36% |
+| `natural` 9104 | 103 | 139; 212; 409 | 54; 120; 305 | 55; 128; 300 | 57%, 35% |
+| `skewed_columns.py` | 5 | 15; 52; 151 | 131; 11; 566 | 18; 47; 160 | 75%, 78% |
 
-The other three seeds were not run again after that change. The target of a quarter is missed with whole records, as the model predicted. The gain of the higher limit was not measured: the model has 2 to 3 times fewer heavy records at 3% than at 1%.
+The target of a quarter is missed with whole records, as the model predicted. The gain of the higher limit was not measured: the model has 2 to 3 times fewer heavy records at 3% than at 1%.
 Blocks, partners and the combiner were not measured apart.
 
 - **Waiting for the light values of all pivots gained nothing.** With it, seeds 9101 and 9103 sent 99 and 101 MB, against 98 and 90. The sets of a later pivot differ on the earlier one, so they cannot remove a branch of its cells.
