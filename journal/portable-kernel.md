@@ -40,6 +40,23 @@ in its linking loop alone, and our first comparison of two blocks had 63, of whi
 The copy is made for each group, not for each partition, so that it fits the round's reservation: a larger group is split first. The scalar kernel makes none, since a column of one bit would become eight.
 Vectors of two lanes use the scalar versions of the loops that compress, since NEON has no such instruction. That width is tested, on x86, but no Arm machine was measured.
 
+## When the vector loops are loaded
+
+Jobs of 2 to 6 s on four cores took up to 1.7 times the CPU time of release 0.4.0, for no more operations. Scalar scoring had up to a quarter of their samples, since the kernel changed only
+once all ten trials were compiled, which was near the job's end or never. Those compilations also cost CPU time that so short a job does not recover.
+
+So scoring is now compiled alone, after 0.3 s of searching, and used at once. The other loops follow after 10 s, or from the start on a table that is likely to need as long.
+User CPU seconds of `keymine profile --format canonical`, in single runs on four cores of a loaded machine, which vary by about 20%:
+
+| Table | Release 0.4.0 | All loops after 2 s | Scoring first, the others directly after it | Scoring alone |
+|---|---|---|---|---|
+| `grid` | 10.4, 12.5 | 17.8, 21.9 | 13.9 | 12.0, 12.4 |
+| `heavy_value` | 5.9, 6.9 | 13.1, 10.4 | 9.7 | 8.7, 10.3 |
+| `store_sales` | 13.2, 15.9 | 22.8, 21.1 | 18.4 | 15.7, 16.4 |
+| `periodic_snapshot` | 21.2 | 25.1 | Not run | 20.1, with the others after 10 s |
+
+`heavy_value` remains slower: its search takes 2 s, and the scoring loop waits for the compiler for one of them.
+
 ## What did not help
 
 The ways to compare a pair of cached records, in ns, with `-XX:-UseFPUForSpilling`:

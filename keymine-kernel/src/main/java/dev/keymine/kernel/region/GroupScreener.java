@@ -166,7 +166,7 @@ final class GroupScreener {
       if (to > from) {
         round
             .kernels
-            .getKernel()
+            .getScoringKernel()
             .scorePairs(planes, from, to, threshold, firstWord, endWord, masks);
         from = to;
       }

@@ -2,9 +2,10 @@ package dev.keymine.kernel.region;
 
 import dev.keymine.common.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -17,8 +18,13 @@ public final class KernelSelector {
   /** In rows times the square of the columns. */
   private static final long MIN_TABLE_SIZE = 300_000_000;
 
+  private static final long MIN_ALL_LOOPS_TABLE_SIZE = 5 * MIN_TABLE_SIZE;
+
+  /** With this many threads, some are likely to be idle while the loops are compiled. */
   private static final int MIN_THREAD_COUNT = 8;
-  private static final long MIN_SEARCH_NANOS = 2_000_000_000;
+
+  private static final long MIN_SCORING_NANOS = 300_000_000;
+  private static final long MIN_ALL_LOOPS_NANOS = 10_000_000_000L;
 
   private static final int CALLS_PER_TRIAL = 64;
 
@@ -26,12 +32,22 @@ public final class KernelSelector {
   private static final int MAX_TRIAL_COUNT = 400;
 
   private final AtomicLong totalNanos = new AtomicLong();
-  private final AtomicBoolean started = new AtomicBoolean();
+  private final AtomicReference<Loops> requestedLoops = new AtomicReference<>(Loops.NONE);
   private volatile SearchKernel kernel = new ScalarKernel();
+  private volatile SearchKernel scoringKernel = kernel;
+
+  /** The loops to vectorize. Scoring gains most, and takes a fraction of the compile time. */
+  enum Loops {
+    NONE,
+    SCORING,
+    ALL
+  }
 
   public KernelSelector() {
     // The training runs set the property, since no AOT cache can be made after a module is added.
-    started.set(Boolean.getBoolean("keymine.scalarKernels"));
+    if (Boolean.getBoolean("keymine.scalarKernels")) {
+      setKernel(kernel);
+    }
   }
 
   /** Creates a selector that always chooses {@code fixedKernel}. */
@@ -41,30 +57,46 @@ public final class KernelSelector {
 
   /** Chooses {@code fixedKernel} from now on. It must precede the first search. */
   public void setKernel(SearchKernel fixedKernel) {
-    started.set(true);
+    requestedLoops.set(Loops.ALL);
     kernel = fixedKernel;
+    scoringKernel = fixedKernel;
   }
 
   SearchKernel getKernel() {
     return kernel;
   }
 
-  /** Starts loading before the search of a large table, if some threads are likely to be idle. */
+  /** Returns the kernel for {@link SearchKernel#scorePairs}, which changes first. */
+  SearchKernel getScoringKernel() {
+    return scoringKernel;
+  }
+
+  /** Starts loading before the search of a large table. */
   public void startLoadingEarly(long rowCount, int columnCount, int threadCount) {
-    if (rowCount * columnCount * columnCount >= MIN_TABLE_SIZE && threadCount >= MIN_THREAD_COUNT) {
-      startLoading();
+    long tableSize = rowCount * columnCount * columnCount;
+    if (tableSize >= MIN_TABLE_SIZE) {
+      boolean loadsAll = tableSize >= MIN_ALL_LOOPS_TABLE_SIZE || threadCount >= MIN_THREAD_COUNT;
+      startLoading(loadsAll ? Loops.ALL : Loops.SCORING);
     }
   }
 
-  /** Starts loading once the searches of this worker have taken about as long as that will. */
+  /** Starts loading the loops whose compilation the searches of this worker would have repaid. */
   void countSearchTime(long nanos) {
-    if (!started.get() && totalNanos.addAndGet(nanos) >= MIN_SEARCH_NANOS) {
-      startLoading();
+    if (requestedLoops.get() != Loops.ALL) {
+      startLoading(selectLoops(totalNanos.addAndGet(nanos)));
     }
   }
 
-  private void startLoading() {
-    if (!started.getAndSet(true)) {
+  static Loops selectLoops(long searchNanos) {
+    if (searchNanos >= MIN_ALL_LOOPS_NANOS) {
+      return Loops.ALL;
+    }
+    return searchNanos >= MIN_SCORING_NANOS ? Loops.SCORING : Loops.NONE;
+  }
+
+  private void startLoading(Loops loops) {
+    Loops previous = requestedLoops.get();
+    if (loops.compareTo(previous) > 0 && requestedLoops.compareAndSet(previous, loops)) {
       Thread.ofPlatform().daemon().name("kernel-loader").start(this::loadAndCompile);
     }
   }
@@ -88,21 +120,31 @@ public final class KernelSelector {
     }
   }
 
-  private void loadAndCompile() {
+  /** Synchronized, so that only one thread initializes the classes of the Vector API. */
+  private synchronized void loadAndCompile() {
     SearchKernel vector = loadVectorKernel();
-    if (!vector.isSupported()) {
+    if (!vector.isSupported() || kernel.getClass() == vector.getClass()) {
       return;
     }
 
-    List<ObjIntConsumer<SearchKernel>> slowCalls = new KernelTrials().listCalls();
+    KernelTrials trials = new KernelTrials();
+    if (awaitCompilation(List.of(trials.createScoring()), vector)) {
+      scoringKernel = vector;
+      if (requestedLoops.get() == Loops.ALL && awaitCompilation(trials.listOtherCalls(), vector)) {
+        kernel = vector;
+      }
+    }
+  }
+
+  /** Returns whether each of {@code calls} has become faster on {@code vector}. */
+  private boolean awaitCompilation(List<ObjIntConsumer<SearchKernel>> calls, SearchKernel vector) {
+    List<ObjIntConsumer<SearchKernel>> slowCalls = new ArrayList<>(calls);
     for (int trial = 0; trial < MAX_TRIAL_COUNT && !slowCalls.isEmpty(); trial++) {
       slowCalls.removeIf(call -> measureNanos(call, vector) < measureNanos(call, kernel));
       // The compiler may have a backlog.
       Futures.sleep(Duration.ofMillis(trial / 16));
     }
-    if (slowCalls.isEmpty()) {
-      kernel = vector;
-    }
+    return slowCalls.isEmpty();
   }
 
   /** Returns the shortest time of a call. */

@@ -2,7 +2,6 @@ package dev.keymine.kernel.region;
 
 import dev.keymine.common.Hashes;
 import dev.keymine.kernel.record.RecordLayout;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -29,30 +28,28 @@ final class KernelTrials {
     }
   }
 
-  List<ObjIntConsumer<SearchKernel>> listCalls() {
-    return new ArrayList<>(
-        List.of(
-            createComparison(1),
-            createComparison(3),
-            createScoring(),
-            (kernel, i) -> kernel.listPairs(rows, 0, 1 + i / 2, 0, countRows(i), output, 0),
-            (kernel, i) ->
-                kernel.uniteDifferences(
-                    sets, rows, 0, countRows(i), i % 2 == 0 ? RECORD_COUNT : i, output),
-            (kernel, i) ->
-                kernel.spreadToSubsets(output, 0, 512, i % 2 == 0 ? 64 : 1 << (i / 2 % 8)),
-            this::copyMatching,
-            (kernel, i) ->
-                output[0] =
-                    kernel.findRefuter(
-                        new long[][] {sets, sets},
-                        0,
-                        countSets(i),
-                        createSet(i, i % 2 == 0 ? -1 : sets[i]),
-                        createSet(i, 1)),
-            (kernel, i) ->
-                output[0] = kernel.removeRefuted(sets, sets, 0, countSets(i), 1, 1L << (i % 2)),
-            (kernel, i) -> kernel.retainRefuters(target, 0, countSets(i), 1, createSet(i, 2), 0)));
+  /** Returns the calls of all loops but that of {@link #createScoring}. */
+  List<ObjIntConsumer<SearchKernel>> listOtherCalls() {
+    return List.of(
+        createComparison(1),
+        createComparison(3),
+        (kernel, i) -> kernel.listPairs(rows, 0, 1 + i / 2, 0, countRows(i), output, 0),
+        (kernel, i) ->
+            kernel.uniteDifferences(
+                sets, rows, 0, countRows(i), i % 2 == 0 ? RECORD_COUNT : i, output),
+        (kernel, i) -> kernel.spreadToSubsets(output, 0, 512, i % 2 == 0 ? 64 : 1 << (i / 2 % 8)),
+        this::copyMatching,
+        (kernel, i) ->
+            output[0] =
+                kernel.findRefuter(
+                    new long[][] {sets, sets},
+                    0,
+                    countSets(i),
+                    createSet(i, i % 2 == 0 ? -1 : sets[i]),
+                    createSet(i, 1)),
+        (kernel, i) ->
+            output[0] = kernel.removeRefuted(sets, sets, 0, countSets(i), 1, 1L << (i % 2)),
+        (kernel, i) -> kernel.retainRefuters(target, 0, countSets(i), 1, createSet(i, 2), 0));
   }
 
   private static int countRows(int index) {
@@ -92,7 +89,7 @@ final class KernelTrials {
     };
   }
 
-  private ObjIntConsumer<SearchKernel> createScoring() {
+  ObjIntConsumer<SearchKernel> createScoring() {
     BitPlanes planes = new BitPlanes();
     planes.blockPlanes = new char[8 * ScalarKernel.STEP_LENGTH];
     planes.additionEnd = 4 * ScalarKernel.STEP_LENGTH;

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.keymine.kernel.record.RecordLayout;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
@@ -117,7 +119,10 @@ class VectorKernelTest {
   /** A call that throws would end the loading thread, and leave the worker on scalar code. */
   @Test
   void runsEveryTrialOfItsSelector() {
-    for (ObjIntConsumer<SearchKernel> call : new KernelTrials().listCalls()) {
+    KernelTrials trials = new KernelTrials();
+    List<ObjIntConsumer<SearchKernel>> calls = new ArrayList<>(trials.listOtherCalls());
+    calls.add(trials.createScoring());
+    for (ObjIntConsumer<SearchKernel> call : calls) {
       assertThatNoException()
           .isThrownBy(() ->
               IntStream.range(0, 64)
@@ -126,6 +131,13 @@ class VectorKernelTest {
                     call.accept(scalar, i);
                   }));
     }
+  }
+
+  @Test
+  void selectsScoringBeforeTheOtherLoops() {
+    assertThat(KernelSelector.selectLoops(100_000_000)).isEqualTo(KernelSelector.Loops.NONE);
+    assertThat(KernelSelector.selectLoops(1_000_000_000)).isEqualTo(KernelSelector.Loops.SCORING);
+    assertThat(KernelSelector.selectLoops(60_000_000_000L)).isEqualTo(KernelSelector.Loops.ALL);
   }
 
   private void assertSameResult(Function<SearchKernel, Object> call) {
