@@ -17,7 +17,8 @@ class ReducerSpeedsTest {
     double[] degraded = {0.125, 1, 1, 1, 1};
     assertThat(runWaves(1, degraded)).isGreaterThan(6);
     assertThat(runWaves(2, degraded)).isLessThan(1.2);
-    assertThat(runWaves(40, new double[] {1, 1, 1, 1, 1})).isLessThan(2);
+    // A worker that kept its share of 0.125 would give 1.21.
+    assertThat(runWaves(40, new double[] {1, 1, 1, 1, 1})).isLessThan(1.15);
   }
 
   /** Returns the time of the last wave, divided by its time under perfect balance. */
