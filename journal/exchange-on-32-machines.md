@@ -36,6 +36,12 @@ Its search still used only 55% of the cores' time. The two runs before it showed
 | In 3 of 6 thread dumps of the driver, 66 to 90 of 100 task threads waited for the cover | Each exchange of sets waited for its flush, also after its round had ended | It skips a flush that is running |
 | `NoSuchMethodError` after a new build was copied over an old one | The JDK accepted the old build's AOT cache | [Caches are named by build](startup.md) |
 
+In the last run, levels 0 to 4 were complete after 143 s, of which 52 s went to the encoding, the seed and the real rules.
+
+The same processes then ran the job again, warm and with its encoding. 50 analysts' jobs arrived during its bounded pass, one worker lost its power at pivot 6, and the driver at pivot 12.
+It took 431 s and had the same checksum. The lost worker caused no visible pause. The new driver repeated the seed and the real rules for about 45 s, and then went on at pivot 13; those two should be in its log.
+The analysts' results were exact, with a p50 of 7.5 s and a p95 of 28.5 s.
+
 On one machine with 4 workers and a million rows, the exchange alone took 185 CPU seconds against 149, under load.
 
 ## Next: narrow records
