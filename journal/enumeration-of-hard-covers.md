@@ -30,6 +30,8 @@ CPU seconds for a fixed sample of regions of each cover, without encoding; singl
 
 - **Bitmaps.** 93% of the nodes have under 8 sets, and ran a dozen loops of a few iterations. `BitmapEnumerator` takes a whole subtree of at most
   16 sets: a selection is an `int`, two table lookups give what it refutes, and critical sets replace the merges. 24 and 32 sets were no faster.
+- **The work of a bitmap evaluation grows with its depth.** At a fixed cost, attempts with long left-hand sides ran too long before they fell back to MMCS. On the first 76 columns of
+  `flags_with_near_keys`, the search took 31 CPU seconds, against 17 without bitmaps, and takes 13 now. Depth costs of 4 and 8 were equal; with 2 or 8, `survey` enumerated in 0.4 s instead of 0.2. Single runs.
 - **Lazy selections.** A region tests its required columns with `SupersetJoin`, which took up to 59% of its time. Only 0.2% of the queries fail, and
   the others stop at their first supersets, so a selection now grows only as far as it is read. Compaction gains nothing, since a kept set reads everything.
 - **Recent supersets.** The last 16 supersets settle 88% of those queries, and the last 8 settle 81%.

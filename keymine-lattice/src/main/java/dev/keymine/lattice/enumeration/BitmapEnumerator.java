@@ -16,6 +16,10 @@ final class BitmapEnumerator {
   private static final int MAX_EVALUATION_COUNT = 1 << 16;
 
   private static final int EVALUATION_WORK = 8;
+
+  /** The further work of an evaluation for each added column, whose critical sets it tests. */
+  private static final int DEPTH_WORK = 4;
+
   private static final int TABLE_SIZE = 1 << Byte.SIZE;
 
   private final SortedItems items;
@@ -38,6 +42,7 @@ final class BitmapEnumerator {
   private int maxDepth;
 
   private int evaluationCount;
+  private long work;
   private boolean sizeLimited;
 
   /** Appends to {@code items} the left-hand sides of up to {@code maxSize} columns. */
@@ -54,7 +59,7 @@ final class BitmapEnumerator {
 
   /** Returns the work of the last enumeration, in visits of a set. */
   long getWork() {
-    return (long) EVALUATION_WORK * evaluationCount;
+    return work;
   }
 
   /**
@@ -83,6 +88,7 @@ final class BitmapEnumerator {
     System.arraycopy(cover.lhs, 0, lhs, 0, lhs.length);
     maxDepth = maxSize - cover.lhsSize - 1;
     evaluationCount = 0;
+    work = 0;
     int itemCount = items.size();
     visitNode(0, (1 << setCount) - 1, -1, 0, end);
     if (evaluationCount > MAX_EVALUATION_COUNT) {
@@ -99,7 +105,9 @@ final class BitmapEnumerator {
    * @param sets those that contain {@link #lhs}
    */
   private void visitNode(int depth, int sets, long rhs, int start, int end) {
-    evaluationCount += (end - start) / 2 + 1;
+    int count = (end - start) / 2 + 1;
+    evaluationCount += count;
+    work += (long) count * (EVALUATION_WORK + DEPTH_WORK * depth);
     if (evaluationCount > MAX_EVALUATION_COUNT) {
       return;
     }
