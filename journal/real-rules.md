@@ -59,9 +59,9 @@ The first version was timed on tables that have rules and a small key. On the be
 | Each prefix was grouped from scratch on all sampled rows, up to six columns | `less_skewed`, `versions`, `counter_bits`, `star` | `PrefixGroups` reuses the shared prefix. An eighth of the rows is tried first, and suffices for an LHS with few values. The levels of keys alone scale with the table. |
 | Thousands of true keys, each tested beside all earlier ones | `remainders` | The 16 strongest |
 | No sampled pair differs on a nearly constant RHS, so every such rule went to the full test | `one_hot_wide` | `MinorityScreen` bounds the test from the minority rows |
+| 2,048 accidental candidates a level went to the full test | `repeated_rows` | The strongest go first, and a large sample tests as few as 256. By their rate of violations, a limit would have dropped the broken real rules first |
 
-Still slow: `repeated_rows` sends 2,048 accidental candidates a level to the full test. They are ordered by their rate of violations, so a lower limit would drop the broken real rules first;
-they need an order by strength, as keys have.
+The scores on all labelled tables are unchanged. The screen now compares other pairs, and scms-shipments gained one doubtful rule of three columns.
 
 ## Not solved
 

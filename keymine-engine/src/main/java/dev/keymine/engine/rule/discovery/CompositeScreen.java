@@ -54,9 +54,10 @@ final class CompositeScreen {
    * A rule to test.
    *
    * @param pairCount the pairs of sampled rows that agree on its LHS
-   * @param violationRate their share that violates it; for a key, their ratio to those of chance
+   * @param violationRatio the pairs that violate it, plus one, divided by those that chance
+   *     predicts
    */
-  record Candidate(Proposal rule, double pairCount, double violationRate) {}
+  record Candidate(Proposal rule, double pairCount, double violationRatio) {}
 
   private record Screened(
       ColumnSet lhs, LhsScreen.@Nullable Outcome outcome, List<Candidate> candidates) {}
@@ -187,15 +188,8 @@ final class CompositeScreen {
       implied = implied.union(Objects.requireNonNull(closures.get(lhs.without(column))));
     }
     Proposal key = new Proposal(lhs, RealRule.KEY);
-    if (outcome.repeatCount() <= key.computeViolationLimit(rowCount)
-        && separatesPairs(lhsColumns, outcome, subsets, RealRule.KEY)) {
-      double expectedCount =
-          IntStream.range(0, lhsColumns.length)
-              .mapToDouble(i -> subsets.get(i).pairCount() * agreeRates[lhsColumns[i]])
-              .min()
-              .orElseThrow();
-      candidates.add(
-          new Candidate(key, outcome.pairCount(), (outcome.pairCount() + 1) / expectedCount));
+    if (outcome.repeatCount() <= key.computeViolationLimit(rowCount)) {
+      addCandidate(key, outcome, subsets, candidates);
     }
     for (int i = 0; i < rhsColumns.length && outcome.repeatCount() >= MIN_PAIR_COUNT; i++) {
       int rhs = rhsColumns[i];
@@ -203,9 +197,8 @@ final class CompositeScreen {
       if (rate <= SingleColumnSearch.MAX_SCREENED_RATE
           && !implied.contains(rhs)
           && improvesOnSubsets(rate, subsets, rhs)
-          && separatesPairs(lhsColumns, outcome, subsets, rhs)
           && !followsFromOtherDeterminant(lhs, outcome, rhs)) {
-        candidates.add(new Candidate(new Proposal(lhs, rhs), outcome.pairCount(), rate));
+        addCandidate(new Proposal(lhs, rhs), outcome, subsets, candidates);
       }
     }
     return candidates;
@@ -232,17 +225,23 @@ final class CompositeScreen {
     return false;
   }
 
-  /** Returns whether far fewer pairs violate the rule than if each column were independent. */
-  private boolean separatesPairs(
-      int[] lhs, LhsScreen.Outcome outcome, List<LhsScreen.Outcome> subsets, int rhs) {
+  /** Adds {@code rule} if far fewer pairs violate it than if each column were independent. */
+  private void addCandidate(
+      Proposal rule,
+      LhsScreen.Outcome outcome,
+      List<LhsScreen.Outcome> subsets,
+      List<Candidate> candidates) {
+    int[] lhs = rule.lhs().toArray();
+    double expectedCount = Double.POSITIVE_INFINITY;
     for (int i = 0; i < lhs.length; i++) {
-      double expectedCount = countViolatingPairs(subsets.get(i), rhs) * agreeRates[lhs[i]];
-      if (expectedCount < MIN_PAIR_COUNT
-          || countViolatingPairs(outcome, rhs) > MAX_SCREENED_RATIO * expectedCount) {
-        return false;
-      }
+      expectedCount =
+          Math.min(
+              expectedCount, countViolatingPairs(subsets.get(i), rule.rhs()) * agreeRates[lhs[i]]);
     }
-    return true;
+    double observedCount = countViolatingPairs(outcome, rule.rhs());
+    if (expectedCount >= MIN_PAIR_COUNT && observedCount <= MAX_SCREENED_RATIO * expectedCount) {
+      candidates.add(new Candidate(rule, outcome.pairCount(), (observedCount + 1) / expectedCount));
+    }
   }
 
   private static double countViolatingPairs(LhsScreen.Outcome outcome, int rhs) {

@@ -25,6 +25,9 @@ final class CompositeSearch {
   /** The most candidates of one level that are tested. */
   private static final int MAX_TESTED_COUNT = 2048;
 
+  /** The same, multiplied by the sampled rows: 256 candidates on the largest sample. */
+  private static final int MAX_TESTED_ROW_COUNT = 1 << 24;
+
   /** Each key is tested beside all earlier ones. Only an artificial table has more than a few. */
   private static final int MAX_KEY_COUNT = 16;
 
@@ -105,13 +108,15 @@ final class CompositeSearch {
                     && !isRefuted.test(each.rule())
                     && !rules.implies(each.rule()))
             .sorted(
-                Comparator.comparingDouble(Candidate::violationRate)
+                Comparator.comparingDouble(Candidate::violationRatio)
                     .thenComparingDouble(each -> -each.pairCount()))
             .toList();
-    int limit = keys ? MAX_KEY_COUNT - listCompositeKeys().size() : MAX_TESTED_COUNT;
+    int limit =
+        keys
+            ? MAX_KEY_COUNT - listCompositeKeys().size()
+            : Math.min(MAX_TESTED_COUNT, MAX_TESTED_ROW_COUNT / Math.max(1, rows.getRowCount()));
     truncated |=
-        open.size() > limit
-            && (!keys || open.get(limit).violationRate() <= Evidence.MAX_VIOLATION_RATIO);
+        open.size() > limit && open.get(limit).violationRatio() <= Evidence.MAX_VIOLATION_RATIO;
     return open.subList(0, Math.min(open.size(), limit));
   }
 
