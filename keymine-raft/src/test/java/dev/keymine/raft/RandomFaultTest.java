@@ -13,10 +13,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -32,6 +34,11 @@ class RandomFaultTest {
   private static final int ROUND_COUNT = Integer.getInteger("keymine.raft.rounds", 6);
 
   @TempDir Path root;
+
+  /**
+   * By member. The writer's thread outlives a stopped store, and still deletes its temporary file.
+   */
+  private final Map<String, Object> diskLocks = new ConcurrentHashMap<>();
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
@@ -74,8 +81,8 @@ class RandomFaultTest {
   }
 
   /** Isolates a member, restarts some or all members, and loses the disks of a minority. */
-  private static void injectFaults(
-      TestCluster cluster, Random random, Queue<String> acknowledgedValues) throws IOException {
+  private void injectFaults(TestCluster cluster, Random random, Queue<String> acknowledgedValues)
+      throws IOException {
     List<String> ids = new ArrayList<>(cluster.getMemberIds());
     Collections.shuffle(ids, random);
     cluster.dropCalls(call -> call.involvesMember(ids.getLast()));
@@ -85,12 +92,14 @@ class RandomFaultTest {
     cluster.stop(restartedIds);
     for (int i = 0; i < restartedIds.size(); i++) {
       String id = restartedIds.get(i);
-      if (i >= ids.size() / 2) {
-        cluster.backUpDisk(id);
-      } else if (random.nextBoolean()) {
-        cluster.wipeDisk(id);
-      } else {
-        cluster.restoreDisk(id);
+      synchronized (getDiskLock(id)) {
+        if (i >= ids.size() / 2) {
+          cluster.backUpDisk(id);
+        } else if (random.nextBoolean()) {
+          cluster.wipeDisk(id);
+        } else {
+          cluster.restoreDisk(id);
+        }
       }
     }
     restartedIds.forEach(cluster::start);
@@ -99,31 +108,44 @@ class RandomFaultTest {
     cluster.startAll();
   }
 
-  private static void writeUntilStopped(
+  private Object getDiskLock(String memberId) {
+    return diskLocks.computeIfAbsent(memberId, _ -> new Object());
+  }
+
+  private void writeUntilStopped(
       TestCluster cluster, Queue<String> acknowledgedValues, AtomicBoolean stopped) {
     for (int index = 0; !stopped.get(); index++) {
-      ReplicatedStore leader =
-          cluster.findLeader(cluster.getMemberIds()).flatMap(cluster::findStore).orElse(null);
-      if (leader == null) {
+      String leaderId = cluster.findLeader(cluster.getMemberIds()).orElse(null);
+      if (leaderId == null) {
         Futures.sleep(Duration.ofMillis(5));
         continue;
       }
-      AtomicReference<byte[]> command =
-          new AtomicReference<>(ListState.encode(index + " ".repeat(20_000)));
-      try {
-        if (index % 50 == 0) {
-          leader
-              .getFiles()
-              .commitFile(
-                  output -> output.write(ListState.encode("content")),
-                  file -> command.updateAndGet(_ -> ListState.encodeReference(file)));
-        } else {
-          leader.submit(command.get());
+      synchronized (getDiskLock(leaderId)) {
+        ReplicatedStore leader = cluster.findStore(leaderId).orElse(null);
+        if (leader != null) {
+          writeValue(leader, index, acknowledgedValues);
         }
-        acknowledgedValues.add(new String(command.get(), StandardCharsets.UTF_8).stripTrailing());
-      } catch (KeymineException _) {
-        // The outcome is unknown, and either one is correct.
       }
+    }
+  }
+
+  private static void writeValue(
+      ReplicatedStore leader, int index, Queue<String> acknowledgedValues) {
+    AtomicReference<byte[]> command =
+        new AtomicReference<>(ListState.encode(index + " ".repeat(20_000)));
+    try {
+      if (index % 50 == 0) {
+        leader
+            .getFiles()
+            .commitFile(
+                output -> output.write(ListState.encode("content")),
+                file -> command.updateAndGet(_ -> ListState.encodeReference(file)));
+      } else {
+        leader.submit(command.get());
+      }
+      acknowledgedValues.add(new String(command.get(), StandardCharsets.UTF_8).stripTrailing());
+    } catch (KeymineException _) {
+      // The outcome is unknown, and either one is correct.
     }
   }
 }

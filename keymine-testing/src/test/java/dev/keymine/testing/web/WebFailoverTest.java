@@ -116,8 +116,9 @@ class WebFailoverTest {
       // A session survives navigation, and the next test expects the sign-in form.
       browser.clickLabel("Sign out");
     } else {
-      browser.waitForText("Continue on " + URI.create(leaderUrl).getAuthority());
-      browser.clickLabel("Cancel");
+      String text = browser.waitForText("Continue on " + URI.create(leaderUrl).getAuthority());
+      // The former leader may have won one more term, which sufficed for the sign-in.
+      browser.clickLabel(text.contains("Sign out") ? "Sign out" : "Cancel");
     }
     assertThat(browser.getFieldValue("token")).isEmpty();
   }
