@@ -43,7 +43,7 @@ final class ClientConnection extends Connection {
         new FailureDetector(
             config.silenceTimeout(),
             this::startProbe,
-            () -> loop.isLoaded() && isReportedAlive.getAsBoolean());
+            loop::isLoaded, isReportedAlive);
   }
 
   /** Starts the silence timeout, which also covers the handshake. Any thread may call this. */

@@ -28,7 +28,8 @@ final class FailureDetector {
 
   private final Duration silenceTimeout;
   private final Runnable startProbe;
-  private final BooleanSupplier isCongested;
+  private final BooleanSupplier isLoaded;
+  private final BooleanSupplier isReportedAlive;
 
   // Both carry over from call to call, so that calls with short timeouts also detect a dead peer.
   private int silentTicks;
@@ -36,15 +37,20 @@ final class FailureDetector {
 
   private boolean established;
 
-  /** {@code isCongested} returns whether this node is under load, and the leader hears the peer. */
-  FailureDetector(Duration silenceTimeout, Runnable startProbe, BooleanSupplier isCongested) {
-    this.isCongested = isCongested;
+  /** Whether this node was under load at some tick of the silence, which may itself end the load. */
+  private boolean wasLoaded;
+
+  /** {@code isReportedAlive} returns whether the leader hears the peer. */
+  FailureDetector(Duration silenceTimeout, Runnable startProbe, BooleanSupplier isLoaded, BooleanSupplier isReportedAlive) {
+    this.isLoaded = isLoaded;
+    this.isReportedAlive = isReportedAlive;
     this.silenceTimeout = silenceTimeout;
     this.startProbe = startProbe;
   }
 
   void recordData() {
-    silentTicks = 0;
+ silentTicks = 0;
+ wasLoaded = false;
     // A link that has just stalled is likely to lose the next probes too.
     remainingTicks = Math.max(established ? remainingTicks : 0, TIMEOUT_TICKS);
     established = true;
@@ -64,8 +70,8 @@ final class FailureDetector {
 
   /** Counts a tick with outstanding requests, and throws once the peer has failed. */
   void countTick() throws SocketTimeoutException {
-    if (remainingTicks-- <= 0
-        && (silentTicks >= EXTENDED_TIMEOUT_TICKS || !isCongested.getAsBoolean())) {
+    wasLoaded |= isLoaded.getAsBoolean();
+ if (remainingTicks-- <= 0 && (silentTicks >= EXTENDED_TIMEOUT_TICKS || !wasLoaded || !isReportedAlive.getAsBoolean())) {
       throw createFailure("and the probes failed or timed out");
     }
     if (silentTicks >= MAX_STALLED_TIMEOUTS * TIMEOUT_TICKS) {

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
   private final AtomicInteger probeCount = new AtomicInteger();
-  private final FailureDetector detector =
-      new FailureDetector(Duration.ofSeconds(5), probeCount::incrementAndGet, () -> false);
+  private boolean isLoaded;
+ private final FailureDetector detector = new FailureDetector(Duration.ofSeconds(5), probeCount::incrementAndGet, () -> isLoaded, () -> true);
 
   @Test
   void doesNotProbeAPeerThatAnswersHeartbeats() throws IOException {
@@ -34,7 +34,23 @@ class FailureDetectorTest {
   }
 
   @Test
-  void closesAConnectionThatStaysStalled() {
+  void waitsFourTimeoutsAlthoughTheLoadEndsDuringTheSilence() throws IOException {
+    isLoaded = true;
+    countTicks(1, 0);
+    isLoaded = false;
+    assertThatThrownBy(() -> countTicks(1000, 0)).hasMessageStartingWith("No data for 20000 ms");
+  }
+
+  @Test
+  void ignoresTheLoadDuringAnEarlierSilence() throws IOException {
+    isLoaded = true;
+    countTicks(1, 0);
+    isLoaded = false;
+    detector.recordData();
+    assertThatThrownBy(() -> countTicks(1000, 0)).hasMessageStartingWith("No data for 5000 ms");
+  }
+
+  @Test void closesAConnectionThatStaysStalled() {
     assertThatThrownBy(() -> countTicks(1000, Integer.MAX_VALUE))
         .hasMessage("No data for 120000 ms, although the node answers probes");
   }
