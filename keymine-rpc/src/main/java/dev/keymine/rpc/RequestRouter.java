@@ -1,5 +1,6 @@
 package dev.keymine.rpc;
 
+import dev.keymine.common.ActivityTrace;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.util.Collections;
@@ -47,7 +48,7 @@ public final class RequestRouter {
           "No handler for request type " + request.getClass().getName());
     }
     try {
-      return (R) handler.apply(request);
+      return (R) ActivityTrace.traceCall(request.getClass().getSimpleName(), () -> handler.apply(request));
     } catch (RuntimeException e) {
       failureListener.accept(e);
       throw e;

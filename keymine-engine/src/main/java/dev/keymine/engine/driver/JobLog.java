@@ -1,14 +1,11 @@
 package dev.keymine.engine.driver;
 
+import dev.keymine.common.ActivityTrace;
 import java.util.function.Supplier;
 
 /** Writes a driver's log lines, each with the job's id. */
 public final class JobLog {
-  /**
-   * Logs the timeline of the shuffles, which shows where a slow job waits. It is off because a job
-   * has hundreds of them. journal/overlapping-waves.md has examples.
-   */
-  private static final boolean TRACING = Boolean.getBoolean("keymine.trace");
+  
 
   private final String jobId;
 
@@ -18,7 +15,7 @@ public final class JobLog {
 
   /** Logs a line of the job's trace, if the system property {@code keymine.trace} is true. */
   public void logDetail(Supplier<String> message) {
-    if (TRACING) {
+    if (ActivityTrace.ENABLED) {
       logMessage(message.get());
     }
   }

@@ -1,5 +1,6 @@
 package dev.keymine.engine.driver;
 
+import dev.keymine.common.ActivityTrace;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.JobStatistics;
@@ -103,8 +104,8 @@ public final class JobStatisticsCollector {
   /** Runs {@code work}, and adds its duration to the counter {@code name}. */
   public <T> T measureTime(String name, Supplier<T> work) {
     long startNanos = System.nanoTime();
-    T result = work.get();
-    addCount(name, (System.nanoTime() - startNanos) / 1000);
+    T result = ActivityTrace.traceCall(name, work);
+ addCount(name, (System.nanoTime() - startNanos) / 1000);
     return result;
   }
 

@@ -1,5 +1,7 @@
 package dev.keymine.server.node;
 
+import dev.keymine.server.worker.ActivityLog;
+import dev.keymine.common.ActivityTrace;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.PartialReason;
 import dev.keymine.api.result.Explanation;
@@ -210,6 +212,7 @@ public final class WorkerNode implements AutoCloseable {
                 new PeerResolver(config, leader, membership)));
     transport.connect(sockets);
     socketTransport.complete(sockets);
+ if (ActivityTrace.ENABLED) { lifetime.addResource(new ActivityLog(sockets)); }
     registration.complete(
         new WorkerRegistration(
             engine.getCapacity(),

@@ -1,5 +1,6 @@
 package dev.keymine.engine.search.state;
 
+import dev.keymine.common.ActivityTrace;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.cover.CoverBudget;
@@ -290,7 +291,7 @@ public final class SearchState {
 
   /** See {@link CoverReader#planBranches}. Thread-safe. */
   public List<Branch> planBranches(PairRegion region, int[] order) {
-    return reader.planBranches(region, order, space.closures(), getImplications());
+    return ActivityTrace.traceCall("plan_branches", () -> reader.planBranches(region, order, space.closures(), getImplications()));
   }
 
   /** Thread-safe. */

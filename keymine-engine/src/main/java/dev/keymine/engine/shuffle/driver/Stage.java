@@ -1,5 +1,6 @@
 package dev.keymine.engine.shuffle.driver;
 
+import dev.keymine.common.ActivityTrace;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
@@ -59,7 +60,7 @@ public final class Stage implements AutoCloseable {
             * session.placement.getMaxRowCount()
             / Math.max(1, session.rowCount);
     double share = holderBytes / session.workers.getMinMemoryBudget().getBytes(Use.STAGE_OUTPUTS);
-    pool.admitStage(share);
+    ActivityTrace.traceAction("admit_stage", () -> pool.admitStage(share));
     admittedShare = share;
   }
 

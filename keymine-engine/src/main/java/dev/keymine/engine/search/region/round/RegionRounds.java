@@ -1,5 +1,6 @@
 package dev.keymine.engine.search.region.round;
 
+import dev.keymine.common.ActivityTrace;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
@@ -149,7 +150,7 @@ public final class RegionRounds implements AutoCloseable {
   }
 
   private boolean[] runRound(LoadedTask task, boolean[] finished) {
-    SetFeed feed = acquireFeed();
+    SetFeed feed = ActivityTrace.traceCall("acquire_feed", this::acquireFeed);
     try {
       ValidateRows request =
           new ValidateRows(

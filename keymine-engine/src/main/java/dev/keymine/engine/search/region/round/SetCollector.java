@@ -1,5 +1,6 @@
 package dev.keymine.engine.search.region.round;
 
+import dev.keymine.common.ActivityTrace;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.JobContext;
@@ -37,7 +38,7 @@ public final class SetCollector {
 
   /** Returns once the cover has all sets that were queued before this call. */
   public void flushSets() {
-    Futures.runWithPermits(flushPermit, 1, this::addQueuedReports);
+    ActivityTrace.traceAction("flush_sets", () -> Futures.runWithPermits(flushPermit, 1, this::addQueuedReports));
   }
 
   /** Leaves the queued sets to a later flush if one is running, since that may take seconds. */

@@ -1,5 +1,6 @@
 package dev.keymine.engine.search.region.round;
 
+import dev.keymine.common.ActivityTrace;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
@@ -111,8 +112,7 @@ final class SetFeed implements AutoCloseable {
     // A reducer does not wait for sets that another thread is still selecting.
     if (!offeredSets.isEmpty() && publicationPermit.tryAcquire()) {
       try {
-        publishOfferedSets();
-      } finally {
+        ActivityTrace.traceAction("publish_sets", this::publishOfferedSets); } finally {
         publicationPermit.release();
       }
     }
