@@ -37,7 +37,9 @@ public final class ActivityTrace {
 
     synchronized void addThreads(int count, long nowNanos) {
       long elapsedNanos = threadCount == 0 ? 0 : Math.max(0, nowNanos - changeNanos);
-      usage = new Usage(usage.activeNanos + elapsedNanos, usage.threadNanos + threadCount * elapsedNanos);
+      usage =
+          new Usage(
+              usage.activeNanos + elapsedNanos, usage.threadNanos + threadCount * elapsedNanos);
       threadCount += count;
       changeNanos = nowNanos;
     }

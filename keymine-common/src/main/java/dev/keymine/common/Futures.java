@@ -162,6 +162,17 @@ public final class Futures {
     }
   }
 
+  /** Runs {@code task} with a permit of {@code semaphore}, unless none is free. */
+  public static void runIfPermitFree(Semaphore semaphore, Runnable task) {
+    if (semaphore.tryAcquire()) {
+      try {
+        task.run();
+      } finally {
+        semaphore.release();
+      }
+    }
+  }
+
   /** As {@link #callWithPermits}, for a task without a result. */
   public static void runWithPermits(Semaphore semaphore, int permitCount, Runnable task) {
     callWithPermits(

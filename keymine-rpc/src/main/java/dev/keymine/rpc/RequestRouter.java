@@ -48,7 +48,8 @@ public final class RequestRouter {
           "No handler for request type " + request.getClass().getName());
     }
     try {
-      return (R) ActivityTrace.traceCall(request.getClass().getSimpleName(), () -> handler.apply(request));
+      return (R)
+          ActivityTrace.traceCall(request.getClass().getSimpleName(), () -> handler.apply(request));
     } catch (RuntimeException e) {
       failureListener.accept(e);
       throw e;

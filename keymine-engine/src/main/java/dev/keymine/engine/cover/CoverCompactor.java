@@ -18,10 +18,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has the workers compact the runs of a cover. Only runs with the same highest member are compacted
@@ -52,6 +54,8 @@ public final class CoverCompactor {
   private final int wordCount;
   private final AtomicInteger nextWorkerIndex = new AtomicInteger();
 
+  private final AtomicReference<@Nullable Throwable> backgroundFailure = new AtomicReference<>();
+
   /** By highest member, the end of the running compaction of its runs. */
   private final Map<Integer, CompletableFuture<Boolean>> compactionEnds = new ConcurrentHashMap<>();
 
@@ -62,13 +66,20 @@ public final class CoverCompactor {
     wordCount = cover.getRhs().words().length;
   }
 
-  /** Compacts the runs that have grown, in short ranges, unless another thread is doing so. */
+  /**
+   * Starts to compact the runs that have grown, in short ranges, unless that is running. Throws the
+   * failure of an earlier such compaction, once.
+   */
   public void compactGrownRuns() {
+    Throwable failure = backgroundFailure.getAndSet(null);
+    if (failure != null) {
+      throw KeymineException.from(failure);
+    }
     long rangeSize =
         Math.min(
             (long) RANGE_FACTOR * session.config.maxUnpackedSetCount(),
             countFittingSets(Use.COMPACTION_DURING_SEARCH));
-    compactGroups(CoverCompactor::hasGrown, rangeSize);
+    compactGroups(CoverCompactor::hasGrown, rangeSize, this::runInBackground);
   }
 
   /** Compacts the whole cover, in ranges as large as the memory allows. */
@@ -81,7 +92,7 @@ public final class CoverCompactor {
       for (CompletableFuture<Boolean> end : List.copyOf(compactionEnds.values())) {
         Futures.await(end.copy());
       }
-      compactGroups(runs -> !isFinal(runs), countFittingSets(Use.FINAL_COMPACTION));
+      compactGroups(runs -> !isFinal(runs), countFittingSets(Use.FINAL_COMPACTION), Runnable::run);
     }
   }
 
@@ -113,7 +124,18 @@ public final class CoverCompactor {
     return (double) runs.stream().mapToLong(run -> run.sets().countBytes()).sum();
   }
 
-  private void compactGroups(Predicate<List<Run>> needsCompaction, long rangeSize) {
+  private void runInBackground(Runnable compaction) {
+    session.background.execute(() -> {
+      try {
+        compaction.run();
+      } catch (RuntimeException | Error e) {
+        backgroundFailure.set(e);
+      }
+    });
+  }
+
+  private void compactGroups(
+      Predicate<List<Run>> needsCompaction, long rangeSize, Executor executor) {
     CompletableFuture<Boolean> end = new CompletableFuture<>();
     List<Integer> bits = new ArrayList<>();
     for (List<Run> runs : cover.getContents().groupRuns()) {
@@ -122,9 +144,13 @@ public final class CoverCompactor {
         bits.add(bit);
       }
     }
-    if (bits.isEmpty()) {
-      return;
+    if (!bits.isEmpty()) {
+      executor.execute(() -> compactClaimedGroups(bits, rangeSize, end));
     }
+  }
+
+  private void compactClaimedGroups(
+      List<Integer> bits, long rangeSize, CompletableFuture<Boolean> end) {
     try {
       List<String> workerIds = listWorkerIds();
       // One request for each worker, so that their reservations do not add up.

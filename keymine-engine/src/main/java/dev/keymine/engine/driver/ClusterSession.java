@@ -9,6 +9,8 @@ import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.runtime.ReadUsage;
 import dev.keymine.engine.runtime.SetSpool;
 import dev.keymine.engine.runtime.WorkerContext;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * A job with all services of its driver. Only a class that shuffles rows, or creates one that does,
@@ -32,6 +34,9 @@ public final class ClusterSession extends JobContext {
   /** Is closed when the driver ends. */
   public final SetSpool spool;
 
+  /** Its tasks are interrupted and awaited when the driver ends. */
+  public final ExecutorService background;
+
   private final boolean waitsForShards;
 
   /** {@code waitsForShards} is {@link JobKind#waitsForShards}. */
@@ -40,6 +45,7 @@ public final class ClusterSession extends JobContext {
     this.context = context;
     this.waitsForShards = waitsForShards;
     spool = new SetSpool(context.disk());
+    background = Executors.newVirtualThreadPerTaskExecutor();
     workers =
         new WorkerRegistry(
             new WorkerCapacity(driverId, engineConfig.threadCount(), engineConfig.memoryBytes()),
@@ -66,6 +72,7 @@ public final class ClusterSession extends JobContext {
     context = parent.context;
     waitsForShards = parent.waitsForShards;
     spool = parent.spool;
+    background = parent.background;
     workers = parent.workers;
     client = parent.client;
     leases = parent.leases;

@@ -35,6 +35,8 @@ public final class JobDriver {
       return result;
     } finally {
       session.table.copies.stopCopying();
+      session.background.shutdownNow();
+      session.background.close();
       session.spool.close();
       // Without a result, the checkpoints stay for the next driver.
       session.leases.releaseAll(hasResult && !listener.removesCheckpoints());

@@ -5,7 +5,6 @@ import java.util.function.Supplier;
 
 /** Writes a driver's log lines, each with the job's id. */
 public final class JobLog {
-  
 
   private final String jobId;
 

@@ -1,9 +1,9 @@
 package dev.keymine.engine.driver;
 
-import dev.keymine.common.ActivityTrace;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.JobStatistics;
+import dev.keymine.common.ActivityTrace;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.runtime.ReadUsage;
 import dev.keymine.lattice.ItemCounts;
@@ -105,7 +105,7 @@ public final class JobStatisticsCollector {
   public <T> T measureTime(String name, Supplier<T> work) {
     long startNanos = System.nanoTime();
     T result = ActivityTrace.traceCall(name, work);
- addCount(name, (System.nanoTime() - startNanos) / 1000);
+    addCount(name, (System.nanoTime() - startNanos) / 1000);
     return result;
   }
 

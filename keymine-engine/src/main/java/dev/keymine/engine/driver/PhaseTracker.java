@@ -21,7 +21,7 @@ public final class PhaseTracker {
 
   /** Ends the current phase, if any, and starts the phase {@code name}, unless that is empty. */
   public void startPhase(String name) {
- job.log.logDetail(() -> "phase name=" + name);
+    job.log.logDetail(() -> "phase name=" + name);
     List<String> workerIds = new ArrayList<>(client.listRecentIds());
     if (client.listContactedIds().isEmpty()) {
       workerIds.addAll(

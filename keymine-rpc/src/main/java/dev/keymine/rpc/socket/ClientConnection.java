@@ -41,9 +41,7 @@ final class ClientConnection extends Connection {
     this.closeListener = closeListener;
     detector =
         new FailureDetector(
-            config.silenceTimeout(),
-            this::startProbe,
-            loop::isLoaded, isReportedAlive);
+            config.silenceTimeout(), this::startProbe, loop::isLoaded, isReportedAlive);
   }
 
   /** Starts the silence timeout, which also covers the handshake. Any thread may call this. */

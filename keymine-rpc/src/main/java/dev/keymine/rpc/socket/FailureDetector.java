@@ -37,11 +37,17 @@ final class FailureDetector {
 
   private boolean established;
 
-  /** Whether this node was under load at some tick of the silence, which may itself end the load. */
+  /**
+   * Whether this node was under load at some tick of the silence, which may itself end the load.
+   */
   private boolean wasLoaded;
 
   /** {@code isReportedAlive} returns whether the leader hears the peer. */
-  FailureDetector(Duration silenceTimeout, Runnable startProbe, BooleanSupplier isLoaded, BooleanSupplier isReportedAlive) {
+  FailureDetector(
+      Duration silenceTimeout,
+      Runnable startProbe,
+      BooleanSupplier isLoaded,
+      BooleanSupplier isReportedAlive) {
     this.isLoaded = isLoaded;
     this.isReportedAlive = isReportedAlive;
     this.silenceTimeout = silenceTimeout;
@@ -49,8 +55,8 @@ final class FailureDetector {
   }
 
   void recordData() {
- silentTicks = 0;
- wasLoaded = false;
+    silentTicks = 0;
+    wasLoaded = false;
     // A link that has just stalled is likely to lose the next probes too.
     remainingTicks = Math.max(established ? remainingTicks : 0, TIMEOUT_TICKS);
     established = true;
@@ -71,7 +77,10 @@ final class FailureDetector {
   /** Counts a tick with outstanding requests, and throws once the peer has failed. */
   void countTick() throws SocketTimeoutException {
     wasLoaded |= isLoaded.getAsBoolean();
- if (remainingTicks-- <= 0 && (silentTicks >= EXTENDED_TIMEOUT_TICKS || !wasLoaded || !isReportedAlive.getAsBoolean())) {
+    if (remainingTicks-- <= 0
+        && (silentTicks >= EXTENDED_TIMEOUT_TICKS
+            || !wasLoaded
+            || !isReportedAlive.getAsBoolean())) {
       throw createFailure("and the probes failed or timed out");
     }
     if (silentTicks >= MAX_STALLED_TIMEOUTS * TIMEOUT_TICKS) {

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 class FailureDetectorTest {
   private final AtomicInteger probeCount = new AtomicInteger();
   private boolean isLoaded;
- private final FailureDetector detector = new FailureDetector(Duration.ofSeconds(5), probeCount::incrementAndGet, () -> isLoaded, () -> true);
+  private final FailureDetector detector =
+      new FailureDetector(
+          Duration.ofSeconds(5), probeCount::incrementAndGet, () -> isLoaded, () -> true);
 
   @Test
   void doesNotProbeAPeerThatAnswersHeartbeats() throws IOException {
@@ -50,7 +52,8 @@ class FailureDetectorTest {
     assertThatThrownBy(() -> countTicks(1000, 0)).hasMessageStartingWith("No data for 5000 ms");
   }
 
-  @Test void closesAConnectionThatStaysStalled() {
+  @Test
+  void closesAConnectionThatStaysStalled() {
     assertThatThrownBy(() -> countTicks(1000, Integer.MAX_VALUE))
         .hasMessage("No data for 120000 ms, although the node answers probes");
   }

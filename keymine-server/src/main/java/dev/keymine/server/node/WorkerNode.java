@@ -1,10 +1,9 @@
 package dev.keymine.server.node;
 
-import dev.keymine.server.worker.ActivityLog;
-import dev.keymine.common.ActivityTrace;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.PartialReason;
 import dev.keymine.api.result.Explanation;
+import dev.keymine.common.ActivityTrace;
 import dev.keymine.common.ComputePool;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -29,6 +28,7 @@ import dev.keymine.server.protocol.FetchWatermark;
 import dev.keymine.server.protocol.IdentifyWorker;
 import dev.keymine.server.protocol.ReadResultChunk;
 import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.server.worker.ActivityLog;
 import dev.keymine.server.worker.CacheReconciler;
 import dev.keymine.server.worker.ComputedResult;
 import dev.keymine.server.worker.Departure;
@@ -212,7 +212,9 @@ public final class WorkerNode implements AutoCloseable {
                 new PeerResolver(config, leader, membership)));
     transport.connect(sockets);
     socketTransport.complete(sockets);
- if (ActivityTrace.ENABLED) { lifetime.addResource(new ActivityLog(sockets)); }
+    if (ActivityTrace.ENABLED) {
+      lifetime.addResource(new ActivityLog(sockets));
+    }
     registration.complete(
         new WorkerRegistration(
             engine.getCapacity(),

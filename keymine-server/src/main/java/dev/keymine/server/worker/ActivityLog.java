@@ -28,7 +28,8 @@ public final class ActivityLog implements AutoCloseable {
 
   /** A platform thread, since handlers can occupy all carriers of the virtual ones. */
   private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().name("activity-log").factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("activity-log").factory());
 
   private Map<String, Long> previousCounters;
 
@@ -46,18 +47,28 @@ public final class ActivityLog implements AutoCloseable {
   private void logActivity() {
     StringBuilder line = new StringBuilder("activity");
     Map<String, Long> counters = readCounters();
-    counters.forEach((name, value) -> line.append(" %s=%d".formatted(name, value - previousCounters.getOrDefault(name, 0L))));
+    counters.forEach((name, value) ->
+        line.append(" %s=%d".formatted(name, value - previousCounters.getOrDefault(name, 0L))));
     previousCounters = counters;
-    ActivityTrace.drainUsages().forEach((name, usage) ->
-        line.append(" %s=%d/%d".formatted(name, usage.activeNanos() / 1_000_000, usage.threadNanos() / 1_000_000)));
+    ActivityTrace.drainUsages()
+        .forEach((name, usage) ->
+            line.append(
+                " %s=%d/%d"
+                    .formatted(
+                        name, usage.activeNanos() / 1_000_000, usage.threadNanos() / 1_000_000)));
     System.getLogger(ActivityLog.class.getName()).log(System.Logger.Level.INFO, line.toString());
   }
 
   private Map<String, Long> readCounters() {
     Map<String, Long> counters = new LinkedHashMap<>();
     counters.put("elapsed_ms", System.nanoTime() / 1_000_000);
-    counters.put("process_ms", ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis());
-    counters.put("gc_ms", ManagementFactory.getGarbageCollectorMXBeans().stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum());
+    counters.put(
+        "process_ms", ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis());
+    counters.put(
+        "gc_ms",
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum());
     counters.put("sent_kb", transport.countSentBytes() / 1000);
     counters.put("received_kb", transport.countReceivedBytes() / 1000);
     try {

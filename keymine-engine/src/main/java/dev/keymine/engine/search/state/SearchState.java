@@ -291,7 +291,9 @@ public final class SearchState {
 
   /** See {@link CoverReader#planBranches}. Thread-safe. */
   public List<Branch> planBranches(PairRegion region, int[] order) {
-    return ActivityTrace.traceCall("plan_branches", () -> reader.planBranches(region, order, space.closures(), getImplications()));
+    return ActivityTrace.traceCall(
+        "plan_branches",
+        () -> reader.planBranches(region, order, space.closures(), getImplications()));
   }
 
   /** Thread-safe. */

@@ -70,6 +70,9 @@ public final class Shuffler {
 
   private static final long MAX_SMALL_ROW_COUNT = 1 << 18;
 
+  /** With this many workers, the cover needs about half of the cores of the driver's worker. */
+  private static final int MIN_WORKER_COUNT_FOR_FREE_DRIVER = 32;
+
   private static final double MAX_RETAINED_BYTES = 12 << 20;
 
   /** A retained table goes to further reducers once a shuffle has taken this long to reduce. */
@@ -307,6 +310,8 @@ public final class Shuffler {
     if (session.rowCount <= MAX_SMALL_ROW_COUNT) {
       ids.subList(Math.min(ids.size(), Math.max(count, SMALL_REDUCER_POOL_SIZE)), ids.size())
           .clear();
+    } else if (ids.size() >= MIN_WORKER_COUNT_FOR_FREE_DRIVER) {
+      ids.remove(session.driverId);
     }
     return ids;
   }

@@ -1,6 +1,5 @@
 package dev.keymine.engine.shuffle.driver;
 
-import java.util.Arrays;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -9,6 +8,7 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
 import dev.keymine.engine.shuffle.protocol.ReleaseLease;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -145,7 +145,11 @@ final class StagePass<R> {
     running.forEach(attempt -> Futures.joinUninterruptibly(Objects.requireNonNull(attempt.thread)));
     stage.shuffler.recordPass(chooser.countMembers(), loadNanos, processNanos);
     session.log.logDetail(() ->
-        "stage id=%d route=%s streams=%d bytes=%.0f reducers=%d tasks=%d load_ms=%d process_ms=%d elapsed_ms=%d" .formatted( hashCode(), Arrays.toString(stage.sizing.plan().streams().getFirst().key().columnIndexes()), stage.sizing.plan().streams().size(),
+        "stage id=%d route=%s streams=%d bytes=%.0f reducers=%d tasks=%d load_ms=%d process_ms=%d elapsed_ms=%d"
+            .formatted(
+                hashCode(),
+                Arrays.toString(stage.sizing.plan().streams().getFirst().key().columnIndexes()),
+                stage.sizing.plan().streams().size(),
                 stage.sizing.plan().sumBytes(),
                 chooser.countMembers(),
                 finishedCount,
@@ -307,9 +311,11 @@ final class StagePass<R> {
       attempt.loaded = true;
       result = new Result<>(attempt.task, process.apply(task));
     } catch (RuntimeException | Error e) {
-      cause = e; }
+      cause = e;
+    }
     logAttempt(attempt, cause);
- synchronized (pool) { attempts.remove(attempt);
+    synchronized (pool) {
+      attempts.remove(attempt);
       attemptCounts.merge(attempt.reducer, -1, Integer::sum);
       attempt.reducer.removeTask(attempt.task.bytes());
       if (!attempt.cancelled && cause != null) {
@@ -323,9 +329,15 @@ final class StagePass<R> {
   }
 
   private void logAttempt(Attempt attempt, @Nullable Throwable cause) {
-    session.log.logDetail(() -> "task stage=%d worker=%s bytes=%.0f load_ms=%d elapsed_ms=%d%s".formatted(
-      hashCode(), attempt.workerId, attempt.task.bytes(), attempt.loaded ? (attempt.loadedNanos - attempt.startNanos) / 1_000_000 : -1,
-      (System.nanoTime() - attempt.startNanos) / 1_000_000, cause == null ? "" : " failed: " + cause));
+    session.log.logDetail(() ->
+        "task stage=%d worker=%s bytes=%.0f load_ms=%d elapsed_ms=%d%s"
+            .formatted(
+                hashCode(),
+                attempt.workerId,
+                attempt.task.bytes(),
+                attempt.loaded ? (attempt.loadedNanos - attempt.startNanos) / 1_000_000 : -1,
+                (System.nanoTime() - attempt.startNanos) / 1_000_000,
+                cause == null ? "" : " failed: " + cause));
   }
 
   private void recordResult(Attempt attempt, Result<R> result) {

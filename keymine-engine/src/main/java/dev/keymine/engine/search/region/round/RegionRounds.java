@@ -1,7 +1,7 @@
 package dev.keymine.engine.search.region.round;
 
-import dev.keymine.common.ActivityTrace;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ActivityTrace;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -235,16 +235,9 @@ public final class RegionRounds implements AutoCloseable {
     while (true) {
       SetFeed feed = getCurrentFeed();
       if (feed == null) {
-        Futures.acquirePermits(feedPermit, 1);
-      }
-      if (feed == null || (feed.isOutgrown() && feedPermit.tryAcquire())) {
-        try {
-          if (Objects.equals(getCurrentFeed(), feed)) {
-            replaceFeed(createFeed());
-          }
-        } finally {
-          feedPermit.release();
-        }
+        Futures.runWithPermits(feedPermit, 1, () -> renewFeed(null));
+      } else if (feed.isOutgrown()) {
+        Futures.runIfPermitFree(feedPermit, () -> renewFeed(feed));
       }
       synchronized (this) {
         if (currentFeed != null) {
@@ -252,6 +245,12 @@ public final class RegionRounds implements AutoCloseable {
           return currentFeed;
         }
       }
+    }
+  }
+
+  private void renewFeed(@Nullable SetFeed expected) {
+    if (Objects.equals(getCurrentFeed(), expected)) {
+      replaceFeed(createFeed());
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.keymine.engine.search.region.round;
 
-import dev.keymine.common.ActivityTrace;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ActivityTrace;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.search.state.SearchState;
@@ -38,18 +38,13 @@ public final class SetCollector {
 
   /** Returns once the cover has all sets that were queued before this call. */
   public void flushSets() {
-    ActivityTrace.traceAction("flush_sets", () -> Futures.runWithPermits(flushPermit, 1, this::addQueuedReports));
+    ActivityTrace.traceAction(
+        "flush_sets", () -> Futures.runWithPermits(flushPermit, 1, this::addQueuedReports));
   }
 
   /** Leaves the queued sets to a later flush if one is running, since that may take seconds. */
   void tryFlushSets() {
-    if (flushPermit.tryAcquire()) {
-      try {
-        addQueuedReports();
-      } finally {
-        flushPermit.release();
-      }
-    }
+    Futures.runIfPermitFree(flushPermit, this::addQueuedReports);
   }
 
   void addFeed(SetFeed feed) {
@@ -74,7 +69,7 @@ public final class SetCollector {
       reportsBySource.computeIfAbsent(report.source, _ -> new ArrayList<>()).add(report.sets);
     }
     reportsBySource.forEach((source, reports) -> {
-      PackedSets sets = mergeReports(reports);
+      PackedSets sets = ActivityTrace.traceCall("merge_reports", () -> mergeReports(reports));
       state.addPackedSets(List.of(sets));
       feeds.forEach(feed -> feed.offerSets(source, sets));
     });

@@ -1,7 +1,8 @@
 package dev.keymine.engine.search.region.round;
 
-import dev.keymine.common.ActivityTrace;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ActivityTrace;
+import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
 import dev.keymine.engine.search.region.protocol.FeedPosition;
@@ -110,11 +111,10 @@ final class SetFeed implements AutoCloseable {
   /** Publishes the offered sets, and returns the position for a request to {@code workerId}. */
   FeedPosition advanceFeed(String workerId) {
     // A reducer does not wait for sets that another thread is still selecting.
-    if (!offeredSets.isEmpty() && publicationPermit.tryAcquire()) {
-      try {
-        ActivityTrace.traceAction("publish_sets", this::publishOfferedSets); } finally {
-        publicationPermit.release();
-      }
+    if (!offeredSets.isEmpty()) {
+      Futures.runIfPermitFree(
+          publicationPermit,
+          () -> ActivityTrace.traceAction("publish_sets", this::publishOfferedSets));
     }
     return createPosition(workerId);
   }

@@ -1,7 +1,7 @@
 package dev.keymine.engine.search.region.worker;
 
-import dev.keymine.common.ActivityTrace;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ActivityTrace;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
@@ -62,8 +62,9 @@ final class RegionReducer implements JobRegistry.Resource {
 
   /** Runs one round. {@link #listReports} then has its agree sets. */
   RoundResult searchPartitions(FeedPosition position, long[][] partitions, boolean[] skipped) {
-    ActivityTrace.traceAction("fetch_feed", () -> segments.fetchSegments(position.segmentCount(), position.sourceIds()));
- return Futures.callWithPermits(roundPermit, 1, () -> runRound(partitions, skipped));
+    ActivityTrace.traceAction(
+        "fetch_feed", () -> segments.fetchSegments(position.segmentCount(), position.sourceIds()));
+    return Futures.callWithPermits(roundPermit, 1, () -> runRound(partitions, skipped));
   }
 
   SetReports syncSets(SyncSets request) {
@@ -107,9 +108,21 @@ final class RegionReducer implements JobRegistry.Resource {
     retainedBytes = 0;
     boolean keepsState = false;
     try {
-      RegionState current = ActivityTrace.traceCall("open_region", () -> Futures.callWithPermits(importPermit, 1, () -> openState(compute)));
+      RegionState current =
+          ActivityTrace.traceCall(
+              "open_region",
+              () -> Futures.callWithPermits(importPermit, 1, () -> openState(compute)));
       RoundResult result =
-          ActivityTrace.traceCall("search_round", () -> RegionRound.searchPartitions( current, partitions, skipped, context.getMemory(tag), compute, () -> released));
+          ActivityTrace.traceCall(
+              "search_round",
+              () ->
+                  RegionRound.searchPartitions(
+                      current,
+                      partitions,
+                      skipped,
+                      context.getMemory(tag),
+                      compute,
+                      () -> released));
       if (released) {
         throw new KeymineException(ErrorCode.STATE_LOST, "The feed was released during a round");
       }
