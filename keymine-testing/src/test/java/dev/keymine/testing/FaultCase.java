@@ -11,6 +11,7 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.rule.driver.RuleJob;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
+import dev.keymine.lattice.RealRule;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyNetwork.Message;
@@ -18,7 +19,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -125,6 +128,7 @@ final class FaultCase {
           .doesNotContainAnyElementsOf(NearMissTable.BROKEN_ITEMS)
           .isEqualTo(NearMissTable.listExpectedItems(table));
       assertExactDistinctCounts(outcome.result(), table);
+      assertExactRules(outcome.result(), table);
       assertThat(explanation.violatingGroupCount()).isEqualTo(1);
       assertThat(explanation.removalRowCount()).isEqualTo(1);
       assertThat(explanation.witness())
@@ -144,6 +148,16 @@ final class FaultCase {
         .isNotEmpty()
         .allSatisfy(
             statistics -> EngineScenario.assertDistinctCount(statistics, result, table, ""));
+  }
+
+  /** The victim has the one row that breaks the postcode's city. */
+  private static void assertExactRules(ProfileResult result, RandomTable table) {
+    List<RealRule> rules = Objects.requireNonNull(result.rules()).rules();
+    assertThat(rules)
+        .filteredOn(rule -> Arrays.equals(rule.lhs(), new int[] {1}) && rule.rhs() == 2)
+        .map(RealRule::violationCount)
+        .containsExactly(1L);
+    RuleAssertions.assertExactCounts(rules, table);
   }
 
   /** A snapshot and an explanation are refused instead of held, so their client retries. */

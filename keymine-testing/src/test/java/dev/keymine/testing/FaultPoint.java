@@ -3,6 +3,7 @@ package dev.keymine.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
+import dev.keymine.common.Hashes;
 import dev.keymine.engine.checkpoint.LogProtocol;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddValues;
@@ -19,6 +20,7 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.rule.protocol.SampleGroups;
 import dev.keymine.engine.search.fingerprint.protocol.CheckFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.FetchFingerprints;
+import dev.keymine.engine.search.fingerprint.protocol.FingerprintPlan;
 import dev.keymine.engine.search.fingerprint.protocol.ReleaseFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
 import dev.keymine.engine.search.region.protocol.ReadSets;
@@ -79,9 +81,10 @@ enum FaultPoint implements FaultSite {
   RETAIN_BLOCK(PullSlice.class, "seed"),
   NARROW_TAILS(FetchFingerprints.class, ""),
   NARROW_RELEASE(ReleaseFingerprints.class, "seed"),
-  RULE_SAMPLE(SampleGroups.class, "seed"),
+  RULE_SAMPLE(SampleGroups.class, ""),
   RULE_CHECK(SortFingerprints.class, "rules"),
-  RULE_SEND(PackRows.class, "rules");
+  RULE_SEND(PackRows.class, "rules"),
+  RULE_COMPARE(CheckFingerprints.class, "rules");
 
   final Routing routing;
   final Class<?> requestType;
@@ -105,10 +108,26 @@ enum FaultPoint implements FaultSite {
       return phase;
     }
     if (stream.layout().hasRowCount()) {
-      // A profile counts the violations of its rules with the same records as an explanation.
-      return phase.equals("check") ? "explain" : phase;
+      return "explain";
     }
     return phase + (stream.conflicts() != null ? "/suspects" : "/wide");
+  }
+
+  /**
+   * Returns whether {@code request} belongs to the count of a rule. A profile sends those beside
+   * its search, with the same fingerprints and records as an explanation.
+   */
+  static boolean countsRule(Request<?> request) {
+    return switch (request) {
+      case PackRows send -> send.streams().getFirst().layout().hasRowCount();
+      case SortFingerprints sort -> isRulePlan(sort.plans().getFirst());
+      case CheckFingerprints check -> isRulePlan(check.slices().getFirst().plan());
+      default -> false;
+    };
+  }
+
+  private static boolean isRulePlan(FingerprintPlan plan) {
+    return plan.key().seed() == Hashes.mixBits(-1);
   }
 
   @Override

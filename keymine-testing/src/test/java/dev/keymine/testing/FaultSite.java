@@ -9,7 +9,7 @@ import java.util.SplittableRandom;
 
 /** The requests at which a {@link FaultCase} injects its fault, and a job that sends them. */
 interface FaultSite {
-  /** {@code stage} is as {@link FaultPoint#describeStage} returns it. */
+  /** {@code stage} is as {@link FaultPoint#describeStage} returns it, or {@code rules}. */
   boolean matches(Request<?> request, String stage);
 
   /** Returns how many matching requests pass before the fault. */

@@ -46,14 +46,17 @@ final class FaultTrigger implements Interceptor {
 
   @Override
   public Object interceptMessage(Message message) {
-    if (message.request() instanceof PackRows send) {
+    String phase = cluster.getPhase();
+    boolean isRuleCount = !phase.equals("check") && FaultPoint.countsRule(message.request());
+    if (!isRuleCount && message.request() instanceof PackRows send) {
       lastStream = send.streams().getFirst();
     }
     boolean matches =
         message.isRemote()
             && message.involvesNode(workerId)
             && point.matches(
-                message.request(), FaultPoint.describeStage(cluster.getPhase(), lastStream));
+                message.request(),
+                isRuleCount ? "rules" : FaultPoint.describeStage(phase, lastStream));
     return matches && remainingCount.decrementAndGet() == 0
         ? fault.interceptMessage(message)
         : cluster.network.deliverMessage(message);

@@ -10,11 +10,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -65,11 +62,7 @@ class RealRulesTest {
             "invoice>customer skip",
             "quantity,price>amount");
     assertThat(rules).filteredOn(RealRule::isBroken).hasSize(4);
-    for (RealRule rule : rules) {
-      assertThat(rule.violationCount())
-          .as(formatRule(rule))
-          .isEqualTo(countViolations(table, rule));
-    }
+    RuleAssertions.assertExactCounts(rules, table);
     // Uniformly sampled rows alone would suggest over twice as many orders.
     assertThat(rules)
         .filteredOn(rule -> formatRule(rule).equals("order>total"))
@@ -133,29 +126,6 @@ class RealRulesTest {
       rows.add(retried);
     }
     return new RandomTable(NAMES.size(), rows);
-  }
-
-  private static long countViolations(RandomTable table, RealRule rule) {
-    Map<List<String>, List<List<String>>> groups =
-        table.rows().stream()
-            .collect(
-                Collectors.groupingBy(
-                    row -> Arrays.stream(rule.lhs()).mapToObj(row::get).toList()));
-    groups.keySet().removeIf(lhs -> rule.skipsNulls() && lhs.stream().anyMatch(Objects::isNull));
-    long violationCount = 0;
-    for (List<List<String>> group : groups.values()) {
-      violationCount += group.size() - (rule.isKey() ? 1 : countMajority(group, rule.rhs()));
-    }
-    return violationCount;
-  }
-
-  private static long countMajority(List<List<String>> rows, int column) {
-    return Collections.max(
-        rows.stream()
-            .collect(
-                Collectors.groupingBy(
-                    row -> Optional.ofNullable(row.get(column)), Collectors.counting()))
-            .values());
   }
 
   private static String formatRule(RealRule rule) {

@@ -7,8 +7,6 @@ import dev.keymine.engine.driver.JobStatisticsCollector;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
-import dev.keymine.engine.rule.discovery.GroupSample;
-import dev.keymine.engine.rule.discovery.GroupSampler;
 import dev.keymine.engine.rule.driver.RuleDiscovery;
 import dev.keymine.engine.search.cost.CostModel;
 import dev.keymine.engine.search.fingerprint.driver.BasisSearch;
@@ -29,7 +27,6 @@ import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
-import dev.keymine.lattice.RealRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +46,7 @@ final class LatticeSearch implements AutoCloseable {
   private final Shuffler shuffler;
   private final ProgressLog progressLog;
   private final SearchHistory history;
+  private final BackgroundRules rules;
   private final int[] selectedColumns;
   private final long memoryBytes;
   private final LongSupplier nanoClock;
@@ -72,11 +70,6 @@ final class LatticeSearch implements AutoCloseable {
   private @Nullable RowSample rankingSample;
 
   private List<LhsStatistics> lhsStatistics = List.of();
-
-  /** Proposes the {@link #rules}, and is null before and after. */
-  private @Nullable GroupSample ruleSample;
-
-  private @Nullable RealRules rules;
 
   /** Whether {@link #levelOneCheckpoint} is an earlier driver's, with the sets of any pass. */
   private boolean resumed;
@@ -109,6 +102,7 @@ final class LatticeSearch implements AutoCloseable {
     targetLevel = SearchState.computeTargetLevel(session);
     history = new SearchHistory(session, specification, selectedColumns, targetLevel);
     progressLog = new ProgressLog(session, memoryBytes);
+    rules = new BackgroundRules(session, selectedColumns, memoryBytes / 4);
   }
 
   /** Searches up to the target level, or throws {@link ResultTooLargeException}. */
@@ -117,7 +111,11 @@ final class LatticeSearch implements AutoCloseable {
     session.attempts.awaitSplits();
     if (session.rowCount > 1) {
       session.table.runOnOneEncoding(() -> {
-        runOnEncoding();
+        try {
+          runOnEncoding();
+        } finally {
+          rules.stopAttempt();
+        }
         return this;
       });
     }
@@ -154,7 +152,7 @@ final class LatticeSearch implements AutoCloseable {
         && session.listener.needsRanking()) {
       // The summary of an interim or timed-out result needs estimates.
       lhsStatistics =
-          LhsRanker.rankLeftHandSides(session, state, rankingSample, null, List.of(), List.of());
+          LhsRanker.rankLeftHandSides(session, state, rankingSample, null, List.of(), List::of);
     }
     return new ProfileResult(
         RuleDiscovery.describeColumns(session),
@@ -167,7 +165,7 @@ final class LatticeSearch implements AutoCloseable {
         blocks,
         Math.min(getCheckedLevel(), selectedColumns.length),
         lhsStatistics,
-        rules);
+        rules.getRules());
   }
 
   @Override
@@ -202,11 +200,11 @@ final class LatticeSearch implements AutoCloseable {
       rankingSample.releaseStorage();
     }
     rankingSample = fullSample;
-    if (rules == null && targetLevel > 0 && session.listener.needsRanking()) {
-      ruleSample = GroupSampler.collectSample(session, selectedColumns, memoryBytes / 4);
+    if (targetLevel > 0 && session.listener.needsRanking()) {
+      rules.startAttempt(shuffler);
     }
     if (!history.loadBaseline(sample)) {
-      shuffler.retainSmallTable(selectedColumns);
+      shuffler.retainSmallTable(selectedColumns, rules::awaitSample);
     }
     if (state == null && seedState == null) {
       progressLog.restoreCheckpoint(this::restoreCheckpointIfItFits);
@@ -228,7 +226,8 @@ final class LatticeSearch implements AutoCloseable {
       adoptReducedState(reduced, Checkpoint.captureState(reduced, session.compute));
     }
     saveProgress();
-    findRules();
+    reportInterimResult();
+    rules.startCounts(Objects.requireNonNull(state), sample);
     session.phases.startPhase("search");
     try {
       searchLevels(sample);
@@ -243,22 +242,7 @@ final class LatticeSearch implements AutoCloseable {
     }
   }
 
-  /** Runs before the long passes, so that every later interim result has the rules. */
-  private void findRules() {
-    if (ruleSample != null) {
-      reportInterimResult();
-      session.phases.startPhase("rules");
-      rules =
-          RuleDiscovery.findRules(session, ruleSample, Objects.requireNonNull(state)::isVerified);
-      ruleSample = null;
-      // The same levels are reported again, with the rules.
-      reportedLevel = 0;
-    }
-  }
-
   private void searchLevels(RowSample sample) {
-    reportInterimResult();
-
     try {
       searchPasses(sample);
     } catch (ResultTooLargeException e) {
@@ -304,6 +288,10 @@ final class LatticeSearch implements AutoCloseable {
         SearchPlanner.create(session, session.workers, searchState, targetLevel);
 
     while (!hasReachedTarget()) {
+      if (getCheckedLevel() > 1) {
+        // The interim result of a bounded pass has the rules.
+        rules.awaitRules();
+      }
       reportInterimResult();
       int nextLevel = getCheckedLevel() + 1;
       SearchPlanner.Pass pass =
@@ -357,7 +345,7 @@ final class LatticeSearch implements AutoCloseable {
       return;
     }
     reportedLevel = getCheckedLevel();
-    session.listener.reportInterimResult(
+    rules.reportInterimResult(
         new JobOutcome(
             PartialReason.INTERRUPTED, List.of(), getResult(), session.statistics.getStatistics()));
     session.log.logDetail(() -> "reported level=" + reportedLevel);
@@ -473,7 +461,10 @@ final class LatticeSearch implements AutoCloseable {
             Objects.requireNonNull(rankingSample),
             narrow,
             blocks,
-            rules == null ? List.of() : rules.rules());
+            () -> {
+              rules.awaitRules();
+              return Objects.requireNonNull(rules.getRules()).rules();
+            });
   }
 
   private void saveProgress() {

@@ -51,13 +51,10 @@ public final class GroupSampler {
   private GroupSampler(ClusterSession session, int[] columnIndexes, long memoryBytes) {
     this.session = session;
     this.columnIndexes = columnIndexes;
-    uniformRowCount =
-        Math.clamp(
-            MAX_UNIFORM_CODE_COUNT / columnIndexes.length,
-            MIN_UNIFORM_ROW_COUNT,
-            MAX_UNIFORM_ROW_COUNT);
+    uniformRowCount = countUniformRows(columnIndexes.length);
     rate = (double) uniformRowCount / session.rowCount;
-    long columnBytes = BYTES_PER_CODE * Math.min(session.rowCount, 2L * uniformRowCount);
+    long columnBytes =
+        computeMemoryBytes(session.rowCount, columnIndexes.length) / columnIndexes.length;
     batchSize = Math.clamp(memoryBytes / columnBytes, 1, columnIndexes.length);
     valueCounts = new long[columnIndexes.length];
   }
@@ -70,6 +67,16 @@ public final class GroupSampler {
   public static GroupSample collectSample(
       ClusterSession session, int[] columnIndexes, long memoryBytes) {
     return new GroupSampler(session, columnIndexes, memoryBytes).collectSample();
+  }
+
+  /** Returns the memory with which all columns are fetched at once. */
+  public static long computeMemoryBytes(long rowCount, int columnCount) {
+    return BYTES_PER_CODE * Math.min(rowCount, 2L * countUniformRows(columnCount)) * columnCount;
+  }
+
+  private static int countUniformRows(int columnCount) {
+    return Math.clamp(
+        MAX_UNIFORM_CODE_COUNT / columnCount, MIN_UNIFORM_ROW_COUNT, MAX_UNIFORM_ROW_COUNT);
   }
 
   private GroupSample collectSample() {

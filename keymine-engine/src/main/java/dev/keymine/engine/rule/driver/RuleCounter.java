@@ -44,9 +44,16 @@ final class RuleCounter {
 
   /** Prepares for rules on the table columns {@code columnIndexes}, which must not be empty. */
   RuleCounter(ClusterSession session, int[] columnIndexes, long memoryBytes) {
+    this(
+        session,
+        RowSample.collectSample(session, columnIndexes, memoryBytes / SAMPLE_MEMORY_DIVISOR));
+  }
+
+  /** Prepares for rules on the columns of {@code sample}. */
+  RuleCounter(ClusterSession session, RowSample sample) {
     this.session = session;
+    this.sample = sample;
     shuffler = new Shuffler(session, () -> {});
-    sample = RowSample.collectSample(session, columnIndexes, memoryBytes / SAMPLE_MEMORY_DIVISOR);
     fingerprints = new FingerprintShuffler(session, shuffler);
   }
 

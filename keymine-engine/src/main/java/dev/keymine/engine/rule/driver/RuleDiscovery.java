@@ -5,8 +5,7 @@ import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.rule.discovery.GroupSample;
 import dev.keymine.engine.rule.discovery.GroupSampler;
 import dev.keymine.engine.rule.discovery.RuleFinder;
-import dev.keymine.engine.rule.protocol.Candidate;
-import dev.keymine.engine.rule.protocol.CountViolations.Tally;
+import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ProfileResult;
@@ -15,18 +14,30 @@ import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 
 /** Runs a {@link RuleFinder} with the counters of rule jobs. */
 public final class RuleDiscovery {
   private static final long COUNTER_MEMORY_BYTES = 16 << 20;
 
+  /**
+   * What the counts take from the seed of a search.
+   *
+   * @param isVerified as for {@link RuleFinder#findRules}
+   * @param sample has all columns of the rules
+   */
+  public record Seed(BiPredicate<int[], Integer> isVerified, RowSample sample) {}
+
   private RuleDiscovery() {}
 
-  /** Returns the rules that {@code sample} suggests. See {@link RuleFinder#findRules}. */
+  /** Returns the rules that {@code sample} suggests. Only their counts wait for {@code seed}. */
   public static RealRules findRules(
-      ClusterSession session, GroupSample sample, BiPredicate<int[], Integer> isVerified) {
+      ClusterSession session, GroupSample sample, Supplier<Seed> seed) {
     return new RuleFinder(session, sample, describeColumns(session), Long.MAX_VALUE)
-        .findRules(isVerified, candidates -> countViolations(session, candidates));
+        .findRules(
+            (lhs, rhs) -> seed.get().isVerified.test(lhs, rhs),
+            candidates ->
+                new RuleCounter(session, seed.get().sample).countViolations(candidates, 0));
   }
 
   /** Returns the rules that at most {@code maxViolationCount} rows break, without a search. */
@@ -41,7 +52,11 @@ public final class RuleDiscovery {
                     GroupSampler.collectSample(session, columnIndexes, memoryBytes),
                     columns,
                     maxViolationCount)
-                .findRules((_, _) -> false, candidates -> countViolations(session, candidates));
+                .findRules(
+                    (_, _) -> false,
+                    candidates ->
+                        RuleCounter.create(session, candidates, COUNTER_MEMORY_BYTES)
+                            .countViolations(candidates, 0));
     return ProfileResult.ofRules(
         columns,
         session.rowCount,
@@ -70,11 +85,5 @@ public final class RuleDiscovery {
               shapes.isEmpty() ? ColumnShape.UNKNOWN : shapes.get(columns.size())));
     }
     return columns;
-  }
-
-  private static List<List<Tally>> countViolations(
-      ClusterSession session, List<Candidate> candidates) {
-    return RuleCounter.create(session, candidates, COUNTER_MEMORY_BYTES)
-        .countViolations(candidates, 0);
   }
 }

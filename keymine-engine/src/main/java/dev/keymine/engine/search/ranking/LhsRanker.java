@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -74,18 +75,21 @@ public final class LhsRanker {
     remainingBudget = session.options.maxLhs() == 1 ? Double.POSITIVE_INFINITY : COUNT_ROW_BUDGET;
   }
 
-  /** Without {@code narrow}, it uses only the sample and contacts no worker. */
+  /**
+   * Without {@code narrow}, it uses only the sample and contacts no worker. {@code rules} may
+   * block, and so is called late.
+   */
   public static List<LhsStatistics> rankLeftHandSides(
       ClusterSession session,
       SearchState state,
       RowSample sample,
       @Nullable FingerprintValidator narrow,
       List<ItemBlock> blocks,
-      List<RealRule> rules) {
+      Supplier<List<RealRule>> rules) {
     return new LhsRanker(session, state, sample, narrow).measureItems(blocks, rules);
   }
 
-  private List<LhsStatistics> measureItems(List<ItemBlock> blocks, List<RealRule> rules) {
+  private List<LhsStatistics> measureItems(List<ItemBlock> blocks, Supplier<List<RealRule>> rules) {
     SearchSpace space = state.space;
     List<LhsStatistics> singles =
         estimateCounts(
@@ -96,7 +100,8 @@ public final class LhsRanker {
     int limit = ESTIMATE_ROW_BUDGET / Math.max(1024, sample.getRowCount());
     List<LhsStatistics> composites =
         estimateCounts(
-            chooseComposites(chooseSmallItems(blocks, MAX_COMPARED_COUNT), singles, rules, limit));
+            chooseComposites(
+                chooseSmallItems(blocks, MAX_COMPARED_COUNT), singles, rules.get(), limit));
     countExactly(composites, MAX_COUNTED_COMPOSITE_COUNT);
     List<LhsStatistics> ranked = new ArrayList<>(singles);
     ranked.addAll(composites);

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -410,11 +411,15 @@ public final class SearchState {
     return verifiedItems.computeClosure(lhs, universe);
   }
 
-  /** Returns whether table columns are known to determine {@code rhs}, or {@link RealRule#KEY}. */
-  public boolean isVerified(int[] lhs, int rhs) {
-    ColumnSet rhsClasses =
-        rhs == RealRule.KEY ? space.getEmptySet().with(ItemBlock.KEY_BIT) : space.findClasses(rhs);
-    return computeClosure(space.findClasses(lhs)).containsAll(rhsClasses);
+  /**
+   * Returns a test, for any one thread, of whether the items that are verified now imply that table
+   * columns determine another one, or {@link RealRule#KEY}.
+   */
+  public BiPredicate<int[], Integer> copyVerifiedRules() {
+    ClosureIndex copy = new ClosureIndex(universe, verifiedItems.getItems());
+    return (lhs, rhs) ->
+        copy.computeClosure(space.findClasses(lhs), universe)
+            .containsAll(rhs == RealRule.KEY ? getKeySet() : space.findClasses(rhs));
   }
 
   public List<Item> getVerifiedItems() {

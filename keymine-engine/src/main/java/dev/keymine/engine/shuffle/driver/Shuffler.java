@@ -148,8 +148,10 @@ public final class Shuffler {
   /**
    * Sends the codes of a small table to the driver's worker, which then replaces the shard holders
    * as the sender. Otherwise each shuffle would cost many more messages than its rows need.
+   *
+   * @param awaitShardReads runs first if the table is small, since its rows then lose their order
    */
-  public void retainSmallTable(int[] columnIndexes) {
+  public void retainSmallTable(int[] columnIndexes, Runnable awaitShardReads) {
     RecordLayout layout =
         RecordLayout.create(0, columnIndexes, session.table.getCodeBits(columnIndexes));
     double tableBytes = session.rowCount * layout.getPlannedBytes();
@@ -159,6 +161,7 @@ public final class Shuffler {
         || session.placement.getSplitsByWorker().keySet().equals(Set.of(ownId))) {
       return;
     }
+    awaitShardReads.run();
     StreamPlan stream =
         new StreamPlan(
             new ShuffleKey(new int[0], new int[0], 0, 0), layout, List.of(), false, null);

@@ -1,0 +1,144 @@
+package dev.keymine.engine.search;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.BackgroundTask;
+import dev.keymine.common.Futures;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.rule.discovery.GroupSample;
+import dev.keymine.engine.rule.discovery.GroupSampler;
+import dev.keymine.engine.rule.driver.RuleDiscovery;
+import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.engine.search.state.ShuffleSlots;
+import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.lattice.RealRules;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the real rules beside the search, and adds them to its interim results. The rules depend on
+ * the snapshot alone; what the search has verified only spares counts.
+ *
+ * <p>One thread starts, awaits and stops an attempt. Without the memory for both, it waits for each
+ * step that it starts.
+ */
+final class BackgroundRules {
+  private final ClusterSession session;
+  private final int[] columnIndexes;
+  private final long sampleMemoryBytes;
+  private @Nullable Attempt attempt;
+
+  @GuardedBy("this")
+  private @Nullable RealRules rules;
+
+  @GuardedBy("this")
+  private @Nullable JobOutcome interimOutcome;
+
+  /** The work on one encoding. */
+  private final class Attempt {
+    final boolean overlapsSearch;
+    final CompletableFuture<Boolean> sampled = new CompletableFuture<>();
+    final CompletableFuture<RuleDiscovery.Seed> seed = new CompletableFuture<>();
+    final BackgroundTask<RealRules> task;
+
+    Attempt(boolean overlapsSearch) {
+      this.overlapsSearch = overlapsSearch;
+      task =
+          new BackgroundTask<>(
+              () -> session.statistics.measureTime("rule_microseconds", this::findRules));
+    }
+
+    private RealRules findRules() {
+      GroupSample sample;
+      try {
+        sample = GroupSampler.collectSample(session, columnIndexes, sampleMemoryBytes);
+      } finally {
+        sampled.complete(true);
+      }
+      if (!overlapsSearch) {
+        Futures.await(seed);
+      }
+      RealRules found = RuleDiscovery.findRules(session, sample, () -> Futures.await(seed));
+      publishRules(found);
+      return found;
+    }
+  }
+
+  BackgroundRules(ClusterSession session, int[] columnIndexes, long sampleMemoryBytes) {
+    this.session = session;
+    this.columnIndexes = columnIndexes;
+    this.sampleMemoryBytes = sampleMemoryBytes;
+  }
+
+  /** Starts to sample the current encoding and to judge the sample, unless the rules are known. */
+  void startAttempt(Shuffler shuffler) {
+    if (getRules() == null) {
+      attempt =
+          new Attempt(
+              shuffler.countConcurrentShuffles() > 1
+                  && GroupSampler.computeMemoryBytes(session.rowCount, columnIndexes.length)
+                      <= sampleMemoryBytes);
+      if (!attempt.overlapsSearch) {
+        awaitSample();
+      }
+    }
+  }
+
+  /** Returns once the attempt no longer needs the rows in the order of their shards. */
+  void awaitSample() {
+    if (attempt != null) {
+      Futures.await(attempt.sampled);
+    }
+  }
+
+  /** Lets the attempt count the rules that {@code state}, which no slot uses, has not verified. */
+  void startCounts(SearchState state, RowSample sample) {
+    if (attempt != null) {
+      attempt.seed.complete(new RuleDiscovery.Seed(state.copyVerifiedRules(), sample));
+      if (!attempt.overlapsSearch) {
+        awaitRules();
+      }
+    }
+  }
+
+  /** Returns once the attempt has ended, and throws its failure. It needs {@link #startCounts}. */
+  void awaitRules() {
+    if (attempt != null) {
+      var _ = ShuffleSlots.awaitResult(attempt.task::awaitResult);
+    }
+  }
+
+  /** Interrupts the attempt, and waits until it has stopped. */
+  void stopAttempt() {
+    if (attempt != null) {
+      attempt.task.close();
+      attempt = null;
+    }
+  }
+
+  /** Returns null until an attempt has finished. */
+  synchronized @Nullable RealRules getRules() {
+    return rules;
+  }
+
+  /** Reports {@code outcome} with the rules, and again once they are found if they are not yet. */
+  synchronized void reportInterimResult(JobOutcome outcome) {
+    interimOutcome = rules == null ? outcome : null;
+    session.listener.reportInterimResult(
+        rules == null
+            ? outcome
+            : new JobOutcome(
+                outcome.partialReason(),
+                outcome.unreachableShards(),
+                outcome.result().withRules(rules),
+                session.statistics.getStatistics()));
+  }
+
+  private synchronized void publishRules(RealRules found) {
+    rules = found;
+    if (interimOutcome != null) {
+      reportInterimResult(interimOutcome);
+    }
+  }
+}
