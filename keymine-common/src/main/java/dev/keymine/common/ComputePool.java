@@ -29,12 +29,14 @@ public class ComputePool implements AutoCloseable {
   /** The CPU time of guaranteed accounts that earns the others one unit of credit. */
   private static final int GUARANTEED_NANOS_PER_CREDIT = 5;
 
+  /** The credit of each thread is at most this, and expires after as long without being earned. */
+  private static final long MAX_CREDIT_NANOS = Duration.ofSeconds(10).toNanos();
+
   /**
-   * Saved credit lets a burst of small jobs run at their full weight. A guaranteed job waits for
-   * its slowest worker at each barrier, so it can lose this time once for each worker that spends
-   * it.
+   * While there is credit, another account precedes the guaranteed ones until it is ahead of them
+   * by this CPU time for each thread and unit of its weight. A short job so runs at full speed.
    */
-  private static final long MAX_CREDIT_NANOS_PER_THREAD = Duration.ofSeconds(1).toNanos();
+  private static final long BURST_NANOS = Duration.ofMillis(1250).toNanos();
 
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(25).toNanos();
   private static final long OVERFLOW_IDLE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -61,6 +63,9 @@ public class ComputePool implements AutoCloseable {
   /** The CPU time that other accounts may still use while they delay a guaranteed one. */
   @GuardedBy("lock")
   private long creditNanos;
+
+  @GuardedBy("lock")
+  private long lastCreditNanos = System.nanoTime();
 
   @GuardedBy("lock")
   private long lastTaskEndNanos = System.nanoTime();
@@ -189,16 +194,15 @@ public class ComputePool implements AutoCloseable {
     if (activeAccounts.size() > 1) {
       lastContentionNanos = nowNanos;
     }
-    int overrunCount = 0;
-    for (Account account : activeAccounts.values()) {
-      overrunCount += account.countOverruns(nowNanos);
-    }
-    if (overrunCount <= overflowTaskCount) {
+    int overrunCount =
+        activeAccounts.values().stream().mapToInt(each -> each.countOverruns(nowNanos)).sum();
+    int freeCount = overrunCount - overflowTaskCount;
+    if (freeCount <= 0) {
       return false;
     }
     overflowTaskCount++;
     boolean ran =
-        tryRunTask(account -> account.countOverruns(nowNanos) == 0, /* sharesCore= */ true);
+        tryRunTask(account -> account.countOverruns(nowNanos) < freeCount, /* sharesCore= */ true);
     overflowTaskCount--;
     return ran;
   }
@@ -216,7 +220,7 @@ public class ComputePool implements AutoCloseable {
     }
     Account next = findNextAccount(delaysGuaranteed && creditNanos < 0, eligible);
     if (next != null) {
-      updateCredit(next, delaysGuaranteed, runNextTask(next));
+      updateCredit(next, delaysGuaranteed, runNextTask(next, sharesCore));
     }
     return next != null;
   }
@@ -228,11 +232,15 @@ public class ComputePool implements AutoCloseable {
       if (!account.readyGroups.isEmpty()
           && (account.guaranteed || !guaranteedOnly)
           && eligible.test(account)
-          && (next == null || account.usedTime < next.usedTime)) {
+          && (next == null || computeRank(account) < computeRank(next))) {
         next = account;
       }
     }
     return next;
+  }
+
+  private long computeRank(Account account) {
+    return account.usedTime + (account.guaranteed ? threadCount * BURST_NANOS : 0);
   }
 
   @GuardedBy("lock")
@@ -241,7 +249,8 @@ public class ComputePool implements AutoCloseable {
       creditNanos =
           Math.min(
               creditNanos + taskNanos / GUARANTEED_NANOS_PER_CREDIT,
-              threadCount * MAX_CREDIT_NANOS_PER_THREAD);
+              threadCount * MAX_CREDIT_NANOS);
+      lastCreditNanos = lastTaskEndNanos;
     } else if (delayedGuaranteed) {
       creditNanos -= taskNanos;
     }
@@ -249,18 +258,25 @@ public class ComputePool implements AutoCloseable {
 
   /** Returns the task's duration in nanoseconds. */
   @GuardedBy("lock")
-  private long runNextTask(Account account) {
+  private long runNextTask(Account account, boolean sharesCore) {
+    long minUsedTime = account.usedTime;
+    for (Account other : activeAccounts.values()) {
+      minUsedTime =
+          other.readyGroups.isEmpty() ? minUsedTime : Math.min(minUsedTime, other.usedTime);
+    }
+    virtualTime = Math.max(virtualTime, minUsedTime);
     Group group = account.readyGroups.removeFirst();
     Runnable task = group.queuedTasks.removeFirst();
     if (!group.queuedTasks.isEmpty()) {
       account.readyGroups.addLast(group);
     }
-    virtualTime = Math.max(virtualTime, account.usedTime);
     account.usedTime += ESTIMATED_TASK_NANOS / group.weight;
     boolean skipped = group.failure != null;
     Throwable failure = null;
     long startNanos = System.nanoTime();
-    account.taskStartNanos.add(startNanos);
+    if (!sharesCore) {
+      account.taskStartNanos.add(startNanos);
+    }
     lock.unlock();
     try {
       if (!skipped) {
@@ -292,6 +308,9 @@ public class ComputePool implements AutoCloseable {
   private Account activateAccount(String name, boolean guaranteed) {
     Account account = activeAccounts.get(name);
     if (account == null) {
+      if (guaranteed && System.nanoTime() - lastCreditNanos > MAX_CREDIT_NANOS) {
+        creditNanos = Math.min(0, creditNanos);
+      }
       Account idle = idleAccounts.remove(name);
       account = new Account(guaranteed, Math.max(virtualTime, idle == null ? 0 : idle.usedTime));
       activeAccounts.put(name, account);
@@ -313,7 +332,10 @@ public class ComputePool implements AutoCloseable {
 
   private static final class Account {
     final Deque<Group> readyGroups = new ArrayDeque<>();
+
+    /** Of the running tasks, except those on overflow threads. */
     final Deque<Long> taskStartNanos = new ArrayDeque<>();
+
     final boolean guaranteed;
     long usedTime;
     int pendingCount;

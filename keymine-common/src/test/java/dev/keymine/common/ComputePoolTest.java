@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,6 +35,28 @@ class ComputePoolTest {
     }
     queueTasks("nightly", 32, /* guaranteed= */ true);
     assertThat(measureShare("nightly")).isBetween(0.75, 0.9);
+  }
+
+  @Test
+  void aShortJobPrecedesAGuaranteedAccountThatHasEarnedItsCredit() {
+    Compute nightly = pool.getShare("nightly", 32, /* guaranteed= */ true);
+    Compute.TaskGroup nightlyTasks = nightly.createGroup();
+    Queue<String> order = new ConcurrentLinkedQueue<>();
+    nightlyTasks.submit(() -> Futures.sleep(Duration.ofSeconds(2)));
+    nightlyTasks.submit(() -> {
+      Compute.TaskGroup analystTasks =
+          pool.getShare("analyst", 4, /* guaranteed= */ false).createGroup();
+      for (int i = 0; i < 20; i++) {
+        nightlyTasks.submit(() -> order.add("nightly"));
+        analystTasks.submit(() -> {
+          Futures.sleep(Duration.ofMillis(1));
+          order.add("analyst");
+        });
+      }
+    });
+    nightlyTasks.await();
+    // An overflow thread may reorder the two at the boundary, if the machine delays a task.
+    assertThat(order.stream().limit(10)).filteredOn("analyst"::equals).hasSizeGreaterThan(5);
   }
 
   @Test

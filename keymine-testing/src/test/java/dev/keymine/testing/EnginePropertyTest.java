@@ -43,7 +43,7 @@ class EnginePropertyTest {
   @CsvSource({
     "WIDE, wide_shuffles heavy_splits later_tasks set_syncs row_copy_stages capped_rounds resident_searches relayed_shuffles backups_won",
     "NARROW, narrow_checks suspect_checks pilot_checks later_waves relayed_shuffles backups_won",
-    "CHEAPEST, wide_shuffles narrow_checks prefetched_waves retained_tables"
+    "CHEAPEST, wide_shuffles narrow_checks prefetched_waves gatherers"
   })
   void matchesReferenceOnSmallTables(ShuffleMode mode, String expectedCounters) {
     SeedRunner.checkSeeds(

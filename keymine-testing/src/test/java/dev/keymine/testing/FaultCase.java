@@ -68,13 +68,15 @@ final class FaultCase {
     this.point = point;
     this.random = random;
     // With three workers each peer of the driver gets its checkpoints; seven give the tree an
-    // inner node, and the relay grid an incomplete row.
+    // inner node, and the relay grid an incomplete row. Twelve are gathered on three.
     workerCount =
         point == FaultPoint.CHECKPOINT
             ? 3
             : point == FaultPoint.VALIDATION_TREE || point.getRouting() == Routing.TWO_HOP
                 ? 7
-                : random.nextInt(3, 5);
+                : point instanceof FaultPoint named && named.countGatherers() > 1
+                    ? 12
+                    : random.nextInt(3, 5);
     victimIndex = random.nextInt(1, workerCount);
     victimId = FaultyCluster.getWorkerId(victimIndex);
     delayMillis = random.nextInt(10, 60);
@@ -96,7 +98,9 @@ final class FaultCase {
       RandomTable table =
           point.adaptTable(
               NearMissTable.create(
-                  random, victimIndex + workerCount * random.nextInt(50), idPrefix));
+                  random,
+                  victimIndex + workerCount * random.nextInt(Math.min(50, 400 / workerCount)),
+                  idPrefix));
       cluster.writeShards(
           table, fault == Fault.CRASH || fault == Fault.RESTART_WITH_CHANGED_SOURCE ? 2 : 1);
       FaultTrigger trigger =

@@ -26,6 +26,7 @@ import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
 import dev.keymine.engine.search.region.protocol.ReadSets;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.shuffle.protocol.FindRows;
+import dev.keymine.engine.shuffle.protocol.GatherSplits;
 import dev.keymine.engine.shuffle.protocol.LoadTask;
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.PullSlice;
@@ -36,6 +37,7 @@ import dev.keymine.engine.snapshot.ReadRow;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -77,14 +79,16 @@ enum FaultPoint implements FaultSite {
   FINISH_ENCODING(FinishRun.class, "encode"),
   PROBE_SEND(SortFingerprints.class, "search"),
   VALIDATION(ValidateRows.class, "search/wide"),
-  RETAIN_SEND(PackRows.class, "seed"),
-  RETAIN_BLOCK(PullSlice.class, "seed"),
+  READ_SPLITS(GatherSplits.ReadSplits.class, "encode"),
+  GATHER(GatherSplits.class, "encode"),
   NARROW_TAILS(FetchFingerprints.class, ""),
   NARROW_RELEASE(ReleaseFingerprints.class, "seed"),
   RULE_SAMPLE(SampleGroups.class, ""),
   RULE_CHECK(SortFingerprints.class, "rules"),
   RULE_SEND(PackRows.class, "rules"),
-  RULE_COMPARE(CheckFingerprints.class, "rules");
+  RULE_COMPARE(CheckFingerprints.class, "rules"),
+  GATHERED_SEND(PackRows.class, "search/wide"),
+  GATHERED_NARROW_SEND(SortFingerprints.class, "seed");
 
   final Routing routing;
   final Class<?> requestType;
@@ -140,9 +144,13 @@ enum FaultPoint implements FaultSite {
     return requestType.isInstance(request) && stage.startsWith(stagePrefix);
   }
 
-  /** Returns whether this point is in the shuffle of a small table to the driver's worker. */
-  boolean needsRetainedTable() {
-    return this == RETAIN_SEND || this == RETAIN_BLOCK;
+  /** Returns on how many workers the job at this point gathers its table. */
+  int countGatherers() {
+    return switch (this) {
+      case READ_SPLITS -> 1;
+      case GATHER, GATHERED_SEND, GATHERED_NARROW_SEND -> 3;
+      default -> 0;
+    };
   }
 
   boolean needsWideShuffles() {
@@ -164,15 +172,19 @@ enum FaultPoint implements FaultSite {
     JobTag tag = FaultyCluster.createTag("job", 1);
     SearchConfig.ShuffleMode mode =
         needsWideShuffles() ? SearchConfig.ShuffleMode.WIDE : SearchConfig.ShuffleMode.CHEAPEST;
-    if (!needsRetainedTable()) {
+    if (countGatherers() == 0) {
       return cluster.runJob(
           FaultyCluster.DRIVER_ID, tag, snapshot, 0, NearMissTable.createSearchConfig(mode));
     }
     SearchConfig config =
-        NearMissTable.createSearchConfig(mode, SearchConfig.DEFAULT.maxWaveBytes());
+        NearMissTable.createSearchConfig(
+            mode, countGatherers() == 1 ? SearchConfig.DEFAULT.maxWaveBytes() : 8192);
     JobOutcome outcome =
         cluster.runJob(FaultyCluster.DRIVER_ID, tag, snapshot, JobOptions.DEFAULT, config);
-    assertThat(outcome.statistics().counters()).containsKey("retained_tables");
+    Map<String, Long> counters = outcome.statistics().counters();
+    if (!counters.containsKey("retries")) {
+      assertThat(counters).containsEntry("gatherers", (long) countGatherers());
+    }
     return outcome;
   }
 }

@@ -76,7 +76,7 @@ class FaultPropertyTest {
               "checkpoints_restored",
               "encodings_replaced",
               "backups_won",
-              "retained_tables",
+              "gatherers",
               "prefetched_waves");
     }
   }

@@ -52,7 +52,7 @@ class StageFaultMatrixTest {
   private static final Pattern EXEMPT_REQUEST =
       Pattern.compile(
           "CountRemovals|FindGroupRows|FindWitnesses|ListCopiedEncodings"
-              + "|PublishSets|SyncSets|RetainRows");
+              + "|PublishSets|SyncSets");
 
   private static final List<Site> SITES = new ArrayList<>();
 

@@ -26,6 +26,9 @@ public record MemoryBudget(long totalBytes) {
     SAVED_DICTIONARY_INDEX(16),
     /** Of the heap: the metadata of copied segments. */
     SEGMENT_INDEX(16),
+    /** The codes of other workers' splits that one job has gathered. */
+    GATHERED_SPLITS(8),
+
     /** The threads that pack one output, unless the fewest exceed it. */
     PACK_BUFFERS(12),
 

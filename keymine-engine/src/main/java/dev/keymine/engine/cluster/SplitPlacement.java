@@ -33,10 +33,7 @@ public final class SplitPlacement {
   public final SegmentLayout layout;
   private final Snapshot snapshot;
 
-  /**
-   * By segment position, so that every change leaves one sender for each row. Empty for retained
-   * rows.
-   */
+  /** By segment position, so that every change leaves one sender for each row. */
   @GuardedBy("this")
   private String[] senderIds = {};
 
@@ -48,7 +45,12 @@ public final class SplitPlacement {
   @GuardedBy("this")
   private long version;
 
+  /** By split id, the workers that send splits from memory, in place of {@link #senderIds}. */
+  @GuardedBy("this")
+  private final Map<Integer, String> gathererIds = new HashMap<>();
+
   private volatile Map<String, int[]> splitIdsByWorker = Map.of();
+  private volatile boolean gathered;
 
   public SplitPlacement(Snapshot snapshot) {
     this.snapshot = snapshot;
@@ -63,8 +65,7 @@ public final class SplitPlacement {
   public long countRows(int[] splitIds) {
     long rowCount = 0;
     for (int splitId : splitIds) {
-      rowCount +=
-          splitId == SplitIds.RETAINED_ROWS ? snapshot.countRows() : layout.countRows(splitId);
+      rowCount += layout.countRows(splitId);
     }
     return rowCount;
   }
@@ -81,11 +82,12 @@ public final class SplitPlacement {
   /** Makes {@code workerIds.get(i)} the sender of shard {@code i}, and returns the new version. */
   public synchronized long assignShards(List<String> workerIds) {
     inventory = null;
+    gathererIds.clear();
     senderIds = new String[layout.getSegmentCount()];
     for (int shardIndex = 0; shardIndex < layout.getShardCount(); shardIndex++) {
       setSender(shardIndex, workerIds.get(shardIndex));
     }
-    splitIdsByWorker = groupSplits(senderIds);
+    publishSenders();
     return ++version;
   }
 
@@ -93,6 +95,7 @@ public final class SplitPlacement {
    * Chooses the senders from {@code splits}, which cover all shards, and returns the new version.
    */
   public synchronized long assignSplits(SplitInventory splits) {
+    gathererIds.clear();
     balanceSenders(splits);
     return ++version;
   }
@@ -102,35 +105,39 @@ public final class SplitPlacement {
    * splits}.
    */
   public synchronized void rebalanceSenders(long basisVersion, SplitInventory splits) {
-    if (basisVersion == version && !usesRetainedRows() && splits.coversAllShards()) {
+    if (basisVersion == version && splits.coversAllShards()) {
+      gathererIds.values().retainAll(splits.getStayingIds());
       balanceSenders(splits);
     }
   }
 
-  /**
-   * Makes {@code workerId}, which has retained all rows, the only sender until the next assignment.
-   */
-  public synchronized void assignRetainedRows(String workerId) {
-    senderIds = new String[0];
-    splitIdsByWorker = Map.of(workerId, new int[] {SplitIds.RETAINED_ROWS});
+  /** Returns the split ids that each sender would have without {@link #assignGatherers}. */
+  public synchronized Map<String, int[]> getStoredSplits() {
+    return groupSplits(senderIds, Map.of());
   }
 
-  @GuardedBy("this")
-  private boolean usesRetainedRows() {
-    return senderIds.length == 0;
+  /** Makes workers that have gathered some splits, by id, their senders until the next fault. */
+  public synchronized void assignGatherers(Map<Integer, String> gathererBySplit) {
+    gathererIds.clear();
+    gathererIds.putAll(gathererBySplit);
+    publishSenders();
+  }
+
+  /** Returns whether the senders were chosen for the size of the table. */
+  public boolean isGathered() {
+    return gathered;
   }
 
   /** Applies a result of {@link #findReplicas}. */
   public synchronized void moveSplits(Map<String, int[]> movedIdsByWorker) {
-    if (usesRetainedRows()) {
-      return;
-    }
     for (Map.Entry<String, int[]> moved : movedIdsByWorker.entrySet()) {
       for (int splitId : moved.getValue()) {
         setSender(splitId, moved.getKey());
+        gathererIds.remove(splitId);
+        gathererIds.remove(SplitIds.getShardIndex(splitId));
       }
     }
-    splitIdsByWorker = groupSplits(senderIds);
+    publishSenders();
   }
 
   /**
@@ -160,7 +167,7 @@ public final class SplitPlacement {
         segmentCounts.merge(replicaId.get(), 1, Integer::sum);
       }
     }
-    return groupSplits(replicaIds);
+    return groupSplits(replicaIds, Map.of());
   }
 
   @GuardedBy("this")
@@ -174,7 +181,13 @@ public final class SplitPlacement {
   private void balanceSenders(SplitInventory splits) {
     inventory = splits;
     senderIds = new SenderBalancer(splits, speeds::getSpeed).assignSegments();
-    splitIdsByWorker = groupSplits(senderIds);
+    publishSenders();
+  }
+
+  @GuardedBy("this")
+  private void publishSenders() {
+    splitIdsByWorker = groupSplits(senderIds, gathererIds);
+    gathered = !gathererIds.isEmpty();
   }
 
   @GuardedBy("this")
@@ -184,9 +197,13 @@ public final class SplitPlacement {
     }
   }
 
-  /** Groups the positions that have a worker, as whole shards where a worker has and sends them. */
+  /**
+   * Groups the positions that have a worker, as whole shards where a worker has and sends them.
+   * {@code overrides} has other workers for some of the resulting split ids.
+   */
   @GuardedBy("this")
-  private Map<String, int[]> groupSplits(@Nullable String[] workerIds) {
+  private Map<String, int[]> groupSplits(
+      @Nullable String[] workerIds, Map<Integer, String> overrides) {
     Map<String, IntStream.Builder> builders = new TreeMap<>();
     for (int shardIndex = 0; shardIndex < layout.getShardCount(); shardIndex++) {
       int[] positions = layout.listPositions(shardIndex);
@@ -199,9 +216,10 @@ public final class SplitPlacement {
       for (int i = 0; i < (isWhole ? 1 : positions.length); i++) {
         String workerId = workerIds[positions[i]];
         if (workerId != null) {
+          int splitId = isWhole ? shardIndex : layout.getSegmentId(positions[i]);
           builders
-              .computeIfAbsent(workerId, _ -> IntStream.builder())
-              .add(isWhole ? shardIndex : layout.getSegmentId(positions[i]));
+              .computeIfAbsent(overrides.getOrDefault(splitId, workerId), _ -> IntStream.builder())
+              .add(splitId);
         }
       }
     }

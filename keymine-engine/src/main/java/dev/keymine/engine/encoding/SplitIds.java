@@ -8,9 +8,6 @@ import java.util.Objects;
  * only on the shard's row count, so segments from different copies of a shard never overlap.
  */
 public final class SplitIds {
-  /** The split of all rows of a small table, which one worker has retained. */
-  public static final int RETAINED_ROWS = -1;
-
   private static final int SEGMENT_BITS = 5;
   static final int MAX_SEGMENT_COUNT = 1 << SEGMENT_BITS;
   private static final int SEGMENT_FLAG = 1 << 30;

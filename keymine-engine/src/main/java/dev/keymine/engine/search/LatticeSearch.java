@@ -108,6 +108,7 @@ final class LatticeSearch implements AutoCloseable {
   /** Searches up to the target level, or throws {@link ResultTooLargeException}. */
   void run() {
     session.phases.startPhase("encode");
+    shuffler.enableGathering(selectedColumns);
     session.attempts.awaitSplits();
     if (session.rowCount > 1) {
       session.table.runOnOneEncoding(() -> {
@@ -191,7 +192,6 @@ final class LatticeSearch implements AutoCloseable {
         .kernels()
         .startLoadingEarly(
             session.rowCount, selectedColumns.length, session.compute.getThreadCount());
-    // From the shards, because the order of retained rows would change the ranking between runs.
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
     lastSample = sample;
     RowSample fullSample =
@@ -203,9 +203,7 @@ final class LatticeSearch implements AutoCloseable {
     if (targetLevel > 0 && session.listener.needsRanking()) {
       rules.startAttempt(shuffler);
     }
-    if (!history.loadBaseline(sample)) {
-      shuffler.retainSmallTable(selectedColumns, rules::awaitSample);
-    }
+    history.loadBaseline(sample);
     if (state == null && seedState == null) {
       progressLog.restoreCheckpoint(this::restoreCheckpointIfItFits);
     }
@@ -284,6 +282,9 @@ final class LatticeSearch implements AutoCloseable {
       }
     }
     storeFinishedLevels();
+    if (!hasReachedTarget()) {
+      shuffler.planWorkers(costs::estimateWorkerSeconds);
+    }
     SearchPlanner planner =
         SearchPlanner.create(session, session.workers, searchState, targetLevel);
 

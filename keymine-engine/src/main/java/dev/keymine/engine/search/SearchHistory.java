@@ -66,10 +66,8 @@ final class SearchHistory {
         new BaselineClient(session, session.workers, session.client, selectedColumns, targetLevel);
   }
 
-  /**
-   * Loads an earlier baseline, if there is one, and returns whether the search has inherited it.
-   */
-  boolean loadBaseline(RowSample sample) {
+  /** Loads an earlier baseline, if there is one. */
+  void loadBaseline(RowSample sample) {
     if (!loaded
         && (specification.savesBaseline() || !specification.previousSnapshotIds().isEmpty())) {
       try {
@@ -82,7 +80,6 @@ final class SearchHistory {
       }
     }
     loaded = true;
-    return comparison != null;
   }
 
   private BaselineComparison inheritBaseline(RowSample sample) {

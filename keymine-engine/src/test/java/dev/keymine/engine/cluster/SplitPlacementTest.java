@@ -60,11 +60,35 @@ class SplitPlacementTest {
   }
 
   @Test
-  void sendsRetainedRowsFromOneWorker() {
-    placement.assignRetainedRows("w5");
+  void sendsGatheredSplitsFromTheirGathererUntilTheyMoveOrAFaultOccurs() {
+    placement.assignShards(List.of("w0", "w2"));
 
+    placement.assignGatherers(Map.of(0, "w5", 1, "w5"));
     assertThat(placement.getSplitsByWorker()).containsOnlyKeys("w5");
     assertThat(placement.getMaxRowCount()).isEqualTo(3200);
+
+    placement.moveSplits(placement.findReplicas("w5", new int[] {0}, List.of("w1", "w5")));
+    assertThat(placement.getSplitsByWorker()).containsOnlyKeys("w1", "w5");
+
+    placement.assignShards(List.of("w0", "w2"));
+    assertThat(placement.getSplitsByWorker()).containsOnlyKeys("w0", "w2");
+    assertThat(placement.isGathered()).isFalse();
+  }
+
+  @Test
+  void sendsEachRowOnceAfterGatheredShardsAreDividedIntoSegments() {
+    long version = placement.assignShards(List.of("w0", "w2"));
+    placement.assignGatherers(Map.of(0, "w3", 1, "w5"));
+
+    placement.rebalanceSenders(version, createInventoryOfCopies());
+
+    assertThat(
+            placement.getSplitsByWorker().values().stream()
+                .flatMapToInt(Arrays::stream)
+                .flatMap(id -> Arrays.stream(placement.layout.listPositions(id))))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, placement.layout.getSegmentCount()).boxed().toList());
+    assertThat(placement.getSplitsByWorker()).doesNotContainKey("w5");
   }
 
   /** Worker w0 has shard 0, and w3 has the first segment of shard 0 and all segments of shard 1. */

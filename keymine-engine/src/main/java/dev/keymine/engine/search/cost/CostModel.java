@@ -109,6 +109,11 @@ public final class CostModel {
     return estimateRegionWork(Double.POSITIVE_INFINITY);
   }
 
+  /** Returns how long the search by regions would take on one worker. */
+  public double estimateWorkerSeconds() {
+    return estimateRegionWork() / WORK_PER_THREAD_SECOND / session.workers.getMaxThreadCount();
+  }
+
   /** Returns the work that all reducers do in one second. */
   public double estimateWorkPerSecond() {
     return WORK_PER_THREAD_SECOND

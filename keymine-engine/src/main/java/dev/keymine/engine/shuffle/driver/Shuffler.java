@@ -3,10 +3,7 @@ package dev.keymine.engine.shuffle.driver;
 import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.job.WorkerCapacity;
-import dev.keymine.engine.shuffle.protocol.RetainRows;
-import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.record.RecordLayout;
-import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.rpc.Request;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -62,21 +60,8 @@ public final class Shuffler {
    */
   private static final double BLOCK_ROW_COUNT = 8192;
 
-  /**
-   * A table of at most {@link #MAX_SMALL_ROW_COUNT} rows rotates among this many reducers, since
-   * each further one costs every sender a handshake.
-   */
-  private static final int SMALL_REDUCER_POOL_SIZE = 8;
-
-  private static final long MAX_SMALL_ROW_COUNT = 1 << 18;
-
-  /** With this many workers, the cover needs about half of the cores of the driver's worker. */
-  private static final int MIN_WORKER_COUNT_FOR_FREE_DRIVER = 32;
-
-  private static final double MAX_RETAINED_BYTES = 12 << 20;
-
-  /** A retained table goes to further reducers once a shuffle has taken this long to reduce. */
-  private static final long MAX_LOCAL_REDUCE_NANOS = Duration.ofMillis(200).toNanos();
+  /** A search gets a reducer for each this many seconds that it would take on one. */
+  private static final double SECONDS_PER_REDUCER = 2;
 
   /**
    * The reducers double after a shuffle that took each this long, and twice as long as loading its
@@ -96,7 +81,7 @@ public final class Shuffler {
   private final Map<String, Double> assignedBytes = new ConcurrentHashMap<>();
 
   private final AtomicInteger minReducerCount = new AtomicInteger(1);
-  private volatile boolean reducesLocally;
+  private volatile @Nullable TableGatherer gatherer;
   private volatile @Nullable RecordLayout rowLayout;
   private volatile boolean hasRowCopies;
 
@@ -146,53 +131,49 @@ public final class Shuffler {
   }
 
   /**
-   * Sends the codes of a small table to the driver's worker, which then replaces the shard holders
-   * as the sender. Otherwise each shuffle would cost many more messages than its rows need.
-   *
-   * @param awaitShardReads runs first if the table is small, since its rows then lose their order
+   * Makes the job gather {@code columnIndexes} on few workers whenever it has located its splits,
+   * if the table is small.
    */
-  public void retainSmallTable(int[] columnIndexes, Runnable awaitShardReads) {
-    RecordLayout layout =
-        RecordLayout.create(0, columnIndexes, session.table.getCodeBits(columnIndexes));
-    double tableBytes = session.rowCount * layout.getPlannedBytes();
-    String ownId = session.driverId;
-    if (session.options.reducerCount() > 0
-        || tableBytes > Math.min(MAX_RETAINED_BYTES, getWaveCapacityBytes() / 4)
-        || session.placement.getSplitsByWorker().keySet().equals(Set.of(ownId))) {
-      return;
+  public void enableGathering(int[] columnIndexes) {
+    if (session.options.reducerCount() == 0) {
+      gatherer = new TableGatherer(session, columnIndexes);
+      session.table.setExtension(gatherer::gatherTable);
     }
-    awaitShardReads.run();
-    StreamPlan stream =
-        new StreamPlan(
-            new ShuffleKey(new int[0], new int[0], 0, 0), layout, List.of(), false, null);
-    reducesLocally = true;
-    shuffleToOneReducer(
-        new ShufflePlan(List.of(stream), new double[] {tableBytes}, 1),
-        task -> {
-          session.client.call(
-              task.workerId(),
-              new RetainRows(
-                  session.tag,
-                  session.table.getDataId(),
-                  task.getInput(0),
-                  task.getRecordCount(0)));
-          session.placement.assignRetainedRows(task.workerId());
-        });
-    session.statistics.addCount("retained_tables", 1);
+  }
+
+  /**
+   * Gives the following shuffles enough workers for a search that would take one worker {@code
+   * workerSeconds}.
+   */
+  public void planWorkers(DoubleSupplier workerSeconds) {
+    int workerCount = session.workers.listReducerIds().size();
+    TableGatherer table = gatherer;
+    if (table != null && chooseReducerCount((double) session.rowCount, 0) < workerCount) {
+      int count =
+          (int) Math.clamp(workerSeconds.getAsDouble() / SECONDS_PER_REDUCER, 1, workerCount);
+      minReducerCount.accumulateAndGet(count, Math::max);
+      session.attempts.retryAttempt(() -> {
+        table.prepareReducers(count);
+        return table;
+      });
+    }
   }
 
   public int chooseReducerCount(double rowCount, double totalBytes) {
-    if (reducesLocally) {
-      return 1;
-    }
     // Each stream has its own blocks, so more streams do not fill them.
     double streamRowCount = Math.min(rowCount, (double) session.rowCount);
+    double sizeCount =
+        Math.min(
+            Math.sqrt(streamRowCount / BLOCK_ROW_COUNT),
+            session.placement.isGathered()
+                ? session.placement.getSplitsByWorker().size()
+                : Double.POSITIVE_INFINITY);
     double count =
         session.options.reducerCount() > 0
             ? session.options.reducerCount()
             : Math.ceil(
                 Math.max(
-                    Math.max(minReducerCount.get(), Math.sqrt(streamRowCount / BLOCK_ROW_COUNT)),
+                    Math.max(minReducerCount.get(), sizeCount),
                     totalBytes / getWaveCapacityBytes() / 8));
     return (int) Math.clamp(count, 1, session.workers.listReducerIds().size());
   }
@@ -307,14 +288,11 @@ public final class Shuffler {
   private List<String> listReducerPool(int count) {
     List<String> ids = new ArrayList<>(session.workers.listReducerIds());
     Collections.rotate(ids, -Math.max(0, ids.indexOf(session.driverId)));
-    if (reducesLocally) {
-      return List.of(ids.getFirst());
-    }
-    if (session.rowCount <= MAX_SMALL_ROW_COUNT) {
-      ids.subList(Math.min(ids.size(), Math.max(count, SMALL_REDUCER_POOL_SIZE)), ids.size())
-          .clear();
-    } else if (ids.size() >= MIN_WORKER_COUNT_FOR_FREE_DRIVER) {
-      ids.remove(session.driverId);
+    if (session.placement.isGathered()) {
+      // Each further worker would cost handshakes and plans.
+      Set<String> senderIds = session.placement.getSplitsByWorker().keySet();
+      ids.sort(Comparator.comparing(id -> !senderIds.contains(id)));
+      return ids.subList(0, Math.min(ids.size(), Math.max(count, senderIds.size())));
     }
     return ids;
   }
@@ -325,7 +303,6 @@ public final class Shuffler {
 
   /** Adapts the reducers of later shuffles to the summed times of one pass's tasks. */
   void recordPass(int reducerCount, long loadNanos, long processNanos) {
-    reducesLocally &= processNanos < MAX_LOCAL_REDUCE_NANOS;
     if (processNanos > Math.max(reducerCount * MAX_REDUCE_NANOS, 2 * loadNanos)) {
       minReducerCount.accumulateAndGet(2 * reducerCount, Math::max);
     }

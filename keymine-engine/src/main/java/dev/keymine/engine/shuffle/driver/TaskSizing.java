@@ -15,8 +15,8 @@ record TaskSizing(ShufflePlan plan, int holderCount, double maxTaskBytes) {
   /** A message costs as much CPU time as this much of its payload. */
   private static final double MIN_SLICE_BYTES = 32 << 10;
 
-  /** The request of a task can have megabytes, unless it names a feed. */
-  private static final double MIN_UNIFORM_TASK_BYTES = 4 << 20;
+  /** A task waits for three round trips, and its request can have megabytes. */
+  private static final double MIN_TASK_BYTES = 4 << 20;
 
   private static final double FIRST_TASK_SHARE = 1.0 / 64;
   private static final double MIN_FIRST_TASK_BYTES = 128 << 10;
@@ -40,8 +40,7 @@ record TaskSizing(ShufflePlan plan, int holderCount, double maxTaskBytes) {
       return maxTaskBytes;
     }
     double reducerBytes = totalBytes / plan.reducerCount();
-    double minBytes =
-        Math.max(holderCount * MIN_SLICE_BYTES, startsSlowly() ? 0 : MIN_UNIFORM_TASK_BYTES);
+    double minBytes = Math.max(holderCount * MIN_SLICE_BYTES, MIN_TASK_BYTES);
     return Math.min(
         maxTaskBytes,
         reducerBytes / Math.clamp((long) (reducerBytes / minBytes), 1, MAX_TASKS_PER_REDUCER));

@@ -1,22 +1,23 @@
 package dev.keymine.engine.shuffle.worker;
 
 import dev.keymine.engine.encoding.Chunk;
-import dev.keymine.engine.encoding.SplitIds;
 import dev.keymine.engine.encoding.worker.EncodingOperators;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.scope.ScopeOperators;
 import dev.keymine.engine.shuffle.protocol.FindRows;
+import dev.keymine.engine.shuffle.protocol.GatherSplits;
 import dev.keymine.engine.shuffle.protocol.LoadTask;
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.engine.shuffle.protocol.ReleaseLease;
-import dev.keymine.engine.shuffle.protocol.RetainRows;
 import dev.keymine.engine.shuffle.protocol.SampleRows;
 import dev.keymine.rpc.Relay;
 import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -41,7 +42,9 @@ public final class ShuffleOperators {
         envelope -> relay.forwardThrottled(envelope.holderId(), envelope.request()));
     router.registerAction(LoadTask.class, this::loadTask);
     router.registerAction(ReleaseLease.class, this::releaseLease);
-    router.registerAction(RetainRows.class, this::retainRows);
+    router.register(
+        GatherSplits.class, request -> getGatheredSplits(request.tag()).gatherSplits(request));
+    router.register(GatherSplits.ReadSplits.class, this::readSplits);
     router.register(SampleRows.class, this::sampleRows);
     router.register(FindRows.class, this::findRows);
     scopes.registerHandlers(router);
@@ -123,33 +126,32 @@ public final class ShuffleOperators {
                     && open.find(earlier.leaseId()) < 0);
   }
 
-  private void retainRows(RetainRows request) {
-    long[] records =
-        getTaskRecords(context, request.tag(), request.input().taskId())
-            .getPartitions(
-                request.input(), request.recordCount(), 1, context.getCompute(request.tag()))[0];
-    var _ =
-        context
-            .jobs()
-            .getOrCreate(
-                request.tag(),
-                createRetainedKey(request.encodingId()),
-                RetainedShard.class,
-                () -> new RetainedShard(context, request, records));
+  private List<GatherSplits.PackedSplit> readSplits(GatherSplits.ReadSplits request) {
+    return GatheredSplits.packSplits(
+        request,
+        splitId -> scopes.getShard(request.tag(), request.encodingId(), splitId),
+        context.getCompute(request.tag()));
   }
 
-  /** Lists the chunks of some shards of this worker, or throws {@code STATE_LOST}. */
+  private GatheredSplits getGatheredSplits(JobTag tag) {
+    return context
+        .jobs()
+        .getOrCreate(
+            tag,
+            GatheredSplits.class,
+            GatheredSplits.class,
+            () -> new GatheredSplits(context, new MemoryAccount(context.getMemory(tag))));
+  }
+
+  /** Lists the chunks of some splits of this worker, or throws {@code STATE_LOST}. */
   public List<Chunk> listChunks(JobTag tag, String encodingId, int[] shardIndexes) {
+    GatheredSplits gathered = getGatheredSplits(tag);
     return Chunk.listChunks(
         shardIndexes,
-        shardIndex ->
-            shardIndex == SplitIds.RETAINED_ROWS
-                ? context.jobs().get(tag, createRetainedKey(encodingId), RetainedShard.class)
-                : scopes.getShard(tag, encodingId, shardIndex));
-  }
-
-  private static String createRetainedKey(String encodingId) {
-    return "retained rows of encoding " + encodingId;
+        splitId ->
+            Objects.requireNonNullElseGet(
+                gathered.findSplit(encodingId, splitId),
+                () -> scopes.getShard(tag, encodingId, splitId)));
   }
 
   private SampleRows.Reply sampleRows(SampleRows request) {
