@@ -88,7 +88,8 @@ record RoundReplay(RoundTask task, long[][] partitions, long[][] expectedSets, l
               PackedSets.concatenate(wordCount, List.of(total.agreeSets(), next.agreeSets())),
               next.finished(),
               next.witnesses(),
-              total.workCount() + next.workCount());
+              total.workCount() + next.workCount(),
+              next.openRows());
     }
     return total;
   }

@@ -41,7 +41,7 @@ class EnginePropertyTest {
 
   @ParameterizedTest
   @CsvSource({
-    "WIDE, wide_shuffles heavy_splits later_tasks set_syncs row_copy_stages capped_rounds resident_searches relayed_shuffles backups_won",
+    "WIDE, wide_shuffles heavy_splits later_tasks set_syncs row_copy_stages capped_rounds resident_searches relayed_shuffles backups_won partial_tasks completed_partial_tasks foreign_pairs",
     "NARROW, narrow_checks suspect_checks pilot_checks later_waves relayed_shuffles backups_won",
     "CHEAPEST, wide_shuffles narrow_checks prefetched_waves gatherers"
   })

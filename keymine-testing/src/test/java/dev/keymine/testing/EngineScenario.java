@@ -85,6 +85,7 @@ record EngineScenario(
                 batchSize == 16 ? 0 : batchSize == 3 ? 20_000 : defaults.shortJobWorkPerThread())
             .setShuffleMode(mode)
             .setForcesNewRowChecks(sampleRowCount != 128)
+            .setForcesPartialRecords(batchSize != 1)
             .setBaselinePageSetCount(sampleRowCount)
             .setValidation(
                 new RoundLimits(

@@ -88,7 +88,9 @@ enum FaultPoint implements FaultSite {
   RULE_SEND(PackRows.class, "rules"),
   RULE_COMPARE(CheckFingerprints.class, "rules"),
   GATHERED_SEND(PackRows.class, "search/wide"),
-  GATHERED_NARROW_SEND(SortFingerprints.class, "seed");
+  GATHERED_NARROW_SEND(SortFingerprints.class, "seed"),
+  FETCH_PAIRS(PullSlice.class, "search/wide"),
+  PARTIAL_VALIDATION(ValidateRows.class, "search/wide");
 
   final Routing routing;
   final Class<?> requestType;
@@ -141,6 +143,9 @@ enum FaultPoint implements FaultSite {
         && fetch.selections().isEmpty()) {
       return false;
     }
+    if (this == FETCH_PAIRS && request instanceof PullSlice pull && pull.recordIndexes() == null) {
+      return false;
+    }
     return requestType.isInstance(request) && stage.startsWith(stagePrefix);
   }
 
@@ -164,6 +169,10 @@ enum FaultPoint implements FaultSite {
 
   @Override
   public int drawSkipCount(SplittableRandom random) {
+    // The first pivot excludes no column, and so has whole records.
+    if (this == PARTIAL_VALIDATION) {
+      return random.nextInt(1, 4);
+    }
     return stagePrefix.startsWith("search") && this != PROBE_SEND ? random.nextInt(3) : 0;
   }
 
@@ -172,6 +181,13 @@ enum FaultPoint implements FaultSite {
     JobTag tag = FaultyCluster.createTag("job", 1);
     SearchConfig.ShuffleMode mode =
         needsWideShuffles() ? SearchConfig.ShuffleMode.WIDE : SearchConfig.ShuffleMode.CHEAPEST;
+    if (this == FETCH_PAIRS || this == PARTIAL_VALIDATION) {
+      SearchConfig config =
+          NearMissTable.createConfigBuilder(mode, 512).setForcesPartialRecords(true).build();
+      JobOutcome outcome = cluster.runJob(FaultyCluster.DRIVER_ID, tag, snapshot, 0, config);
+      assertThat(outcome.statistics().counters()).containsKey("partial_tasks");
+      return outcome;
+    }
     if (countGatherers() == 0) {
       return cluster.runJob(
           FaultyCluster.DRIVER_ID, tag, snapshot, 0, NearMissTable.createSearchConfig(mode));

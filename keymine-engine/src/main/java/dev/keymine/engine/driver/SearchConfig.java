@@ -29,6 +29,7 @@ import java.util.function.LongSupplier;
  * @param stragglerMargin how much longer than three median tasks a task may take before it is raced
  * @param forcesNewRowChecks whether old rows are skipped and filtered whatever that costs; for
  *     tests
+ * @param forcesPartialRecords whether a region's tasks omit columns whatever that costs; for tests
  * @param baselinePageSetCount the agree sets in one file of a baseline
  * @param nanoClock measures the timeout of the search; tests replace it
  */
@@ -53,6 +54,7 @@ public record SearchConfig(
     long maxIndexedSetCount,
     Duration stragglerMargin,
     boolean forcesNewRowChecks,
+    boolean forcesPartialRecords,
     int baselinePageSetCount,
     LongSupplier nanoClock) {
   /**
@@ -73,6 +75,7 @@ public record SearchConfig(
               .setShortJobWorkPerThread(20_000)
               .setMaxUnpackedSetCount(256)
               .setForcesNewRowChecks(true)
+              .setForcesPartialRecords(true)
               .setBaselinePageSetCount(128)
               .build()
           : builder().build();
@@ -118,6 +121,7 @@ public record SearchConfig(
     private Duration stragglerMargin = Duration.ofSeconds(3);
 
     private boolean forcesNewRowChecks;
+    private boolean forcesPartialRecords;
     private int baselinePageSetCount = 1 << 19;
     private LongSupplier nanoClock = System::nanoTime;
 
@@ -228,6 +232,11 @@ public record SearchConfig(
       return this;
     }
 
+    public Builder setForcesPartialRecords(boolean forcesPartialRecords) {
+      this.forcesPartialRecords = forcesPartialRecords;
+      return this;
+    }
+
     public Builder setNanoClock(LongSupplier nanoClock) {
       this.nanoClock = nanoClock;
       return this;
@@ -255,6 +264,7 @@ public record SearchConfig(
           maxIndexedSetCount,
           stragglerMargin,
           forcesNewRowChecks,
+          forcesPartialRecords,
           baselinePageSetCount,
           nanoClock);
     }

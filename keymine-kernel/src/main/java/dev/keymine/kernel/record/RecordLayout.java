@@ -1,6 +1,8 @@
 package dev.keymine.kernel.record;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The bits of a shuffled row: a fingerprint if it is narrow, and then codes, with no gaps. On the
@@ -46,6 +48,22 @@ public record RecordLayout(int[] columnIndexes, int[] offsets) {
     extended.columnIndexes[fieldCount] = columnIndex;
     extended.offsets[fieldCount + 1] = offsets[fieldCount] + codeBits;
     return extended;
+  }
+
+  /** Returns the fields whose table columns pass {@code filter}, without a fingerprint. */
+  public RecordLayout selectColumns(IntPredicate filter) {
+    int[] fields =
+        IntStream.range(0, columnIndexes.length)
+            .filter(field -> filter.test(columnIndexes[field]))
+            .toArray();
+    return create(
+        0,
+        Arrays.stream(fields).map(field -> columnIndexes[field]).toArray(),
+        Arrays.stream(fields).map(this::getCodeBits).toArray());
+  }
+
+  public boolean hasColumn(int columnIndex) {
+    return Arrays.stream(columnIndexes).anyMatch(column -> column == columnIndex);
   }
 
   /** Returns this layout without a fingerprint, and with each field padded to whole bytes. */

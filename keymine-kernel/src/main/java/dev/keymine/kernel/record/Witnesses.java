@@ -61,6 +61,15 @@ public record Witnesses(long[][] agreeSets, long[] firstDigests, long[] secondDi
     }
   }
 
+  /** Returns the digest of some {@code fields} of the word-aligned record at {@code start}. */
+  public static long computeDigest(RecordLayout layout, long[] records, int start, int[] fields) {
+    long digest = 0;
+    for (int field : fields) {
+      digest = extendDigest(digest, layout.readField(records, start, field));
+    }
+    return digest;
+  }
+
   /** Adds the code of the next column to a row's digest, which starts at 0. */
   public static long extendDigest(long digest, long code) {
     return (Long.rotateLeft(digest, 29) ^ code) * Hashes.MULTIPLIER;

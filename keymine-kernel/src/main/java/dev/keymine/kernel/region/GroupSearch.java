@@ -162,6 +162,10 @@ final class GroupSearch {
       child = checker.addNode(group.node(), group.branchIndex(), subregion, order);
     }
     if (!constants.containsAll(child.plan.open())) {
+      if (round.listsPairs) {
+        listOpenPairs(group, child);
+        return;
+      }
       scan.findViolations(
           child.plan.open().minus(constants),
           (agreeSet, rows) ->
@@ -173,6 +177,22 @@ final class GroupSearch {
       searchGroup(
           new Group(
               child, 0, branchCount, group.start(), group.end(), constants, 0, group.newEnd()));
+    }
+  }
+
+  /**
+   * Hands all pairs of {@code group} to {@code node}, whose plan has no branches for its open
+   * right-hand sides. If they are too many, a few of them show which columns the records lack.
+   */
+  private void listOpenPairs(Group group, PlanNode node) {
+    int size = group.getSize();
+    boolean fits = GroupMethod.countPairs(size, size - 1) <= round.budget.maxWitnessCount();
+    int end = fits ? group.end() : Math.min(group.end(), group.start() + PairFilter.BATCH_SIZE);
+    filter.addGroup(node, stack.reserveCopy(group), group.start(), end, fits ? size - 1 : 1);
+    if (!fits) {
+      filter.flushPairs();
+      checker.checkPendingPairs(node);
+      round.cancelRound();
     }
   }
 

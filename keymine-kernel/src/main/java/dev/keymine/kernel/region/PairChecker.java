@@ -297,8 +297,12 @@ final class PairChecker {
     ColumnSet open = findOpenRhs(region, setsByDepth.get(depth));
     for (int i = 0; i < pairs.size && !open.isEmpty(); i++) {
       if (SetList.countMissing(pairs.words, i, open.words()) > 0) {
-        var _ = SetList.retainMembers(pairs.words, i, open.words());
         reportPair(pairs, i, depth);
+        if (round.listsPairs) {
+          pairs.removeSet(i--);
+        } else {
+          var _ = SetList.retainMembers(pairs.words, i, open.words());
+        }
       }
     }
     return open;
@@ -354,7 +358,7 @@ final class PairChecker {
   private void reportPair(SetBuffer pairs, int index, int depth) {
     pairs.readSet(index, agreeSet);
     round.reportWitness(agreeSet, pairs.words[agreeSet.length][index]);
-    for (int i = 0; i <= depth; i++) {
+    for (int i = 0; i <= depth && !round.listsPairs; i++) {
       setsByDepth.get(i).addSet(pairs, index);
     }
   }

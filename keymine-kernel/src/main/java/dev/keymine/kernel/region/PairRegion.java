@@ -1,6 +1,8 @@
 package dev.keymine.kernel.region;
 
 import dev.keymine.lattice.ColumnSet;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * A region of the lattice, and the pairs of rows that are searched for it: those that agree on
@@ -53,6 +55,19 @@ public record PairRegion(
         isLimited() ? excluded : excluded.union(columns),
         rhs,
         extensionLimit);
+  }
+
+  /**
+   * Returns those of {@code columns} on which every pair of this region differs, since they are
+   * excluded or determine an excluded column.
+   */
+  public ColumnSet findDifferingColumns(ColumnSet columns, List<ColumnSet> closures) {
+    return columns
+        .retainBelow(0)
+        .with(
+            Arrays.stream(columns.minus(path).toArray())
+                .filter(column -> !closures.get(column).intersect(excluded).isEmpty())
+                .toArray());
   }
 
   public PairRegion removeRhs(ColumnSet decidedRhs) {

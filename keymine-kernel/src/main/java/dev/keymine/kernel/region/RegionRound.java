@@ -47,6 +47,7 @@ public final class RegionRound {
 
   private RegionRound(
       RegionState region,
+      RoundTask task,
       long[][] partitions,
       RoundBudget budget,
       Compute compute,
@@ -55,7 +56,7 @@ public final class RegionRound {
     tasks = compute.createGroup();
     state =
         new RoundState(
-            region, partitions, budget, () -> tasks.hasFailed() || stopped.getAsBoolean());
+            region, task, partitions, budget, () -> tasks.hasFailed() || stopped.getAsBoolean());
     openWorkCounts = new int[partitions.length];
   }
 
@@ -88,7 +89,22 @@ public final class RegionRound {
       Memory memory,
       Compute pooled,
       BooleanSupplier stopped) {
-    RoundTask task = region.task;
+    return searchPartitions(region, region.task, partitions, skipped, memory, pooled, stopped);
+  }
+
+  /**
+   * As the other overload, for the records of {@code task}: that of {@code region}, or a result of
+   * its {@link RoundTask#selectColumns}. Another round may follow an unfinished one on partial
+   * records.
+   */
+  public static RoundResult searchPartitions(
+      RegionState region,
+      RoundTask task,
+      long[][] partitions,
+      boolean[] skipped,
+      Memory memory,
+      Compute pooled,
+      BooleanSupplier stopped) {
     int recordWordCount = task.layout().getWordCount();
     long rowCount = 0;
     int maxRowCount = 0;
@@ -110,7 +126,7 @@ public final class RegionRound {
     long discardedWorkCount;
     memory.reserve(budget.totalBytes());
     try {
-      RegionRound round = new RegionRound(region, partitions, budget, compute, stopped);
+      RegionRound round = new RegionRound(region, task, partitions, budget, compute, stopped);
       int[] newEnds = new int[partitions.length];
       if (task.lostSets() != null) {
         compute.runAll(
@@ -139,7 +155,11 @@ public final class RegionRound {
         searchPartitions(
             region.kernels, task.removeExtensions(), partitions, skipped, memory, pooled, stopped);
     return new RoundResult(
-        result.agreeSets(), skipped, result.witnesses(), discardedWorkCount + result.workCount());
+        result.agreeSets(),
+        skipped,
+        result.witnesses(),
+        discardedWorkCount + result.workCount(),
+        result.openRows());
   }
 
   private void queuePartitions(boolean[] skipped, int[] newEnds) {
@@ -234,18 +254,29 @@ public final class RegionRound {
   private static RoundResult createEmptyResult(RoundTask task, boolean[] skipped) {
     int wordCount = task.agreeSets().length;
     return new RoundResult(
-        new PackedSets(wordCount, List.of()), skipped, new Witnesses.Builder(wordCount).build(), 0);
+        new PackedSets(wordCount, List.of()),
+        skipped,
+        new Witnesses.Builder(wordCount).build(),
+        0,
+        new long[0]);
   }
 
   private RoundResult createResult(boolean[] skipped, Compute compute) {
-    state.savePlans();
+    boolean[] finished = listFinishedPartitions(skipped);
+    if (RoundResult.areAllFinished(finished)) {
+      state.savePlans();
+    } else {
+      state.region.dropPlans();
+    }
+
     List<PackedSets> reports = new ArrayList<>();
     state.region.reportWitnesses(compute, reports::add);
     return new RoundResult(
         reports.getFirst(),
-        listFinishedPartitions(skipped),
+        finished,
         state.witnessRows.build(),
-        sumWorkCounts());
+        sumWorkCounts(),
+        state.takeOpenRows());
   }
 
   private synchronized boolean[] listFinishedPartitions(boolean[] skipped) {

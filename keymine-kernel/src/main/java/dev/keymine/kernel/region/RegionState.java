@@ -3,6 +3,7 @@ package dev.keymine.kernel.region;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
+import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.MaximalSetFilter;
 import dev.keymine.lattice.PackedSets;
 import dev.keymine.lattice.SetList;
@@ -24,14 +25,18 @@ public final class RegionState {
 
   final KernelSelector kernels;
   final RoundTask task;
-  final RowComparator comparator;
-  final RowComparator alignedComparator;
   final SetIndex sets;
+  private final int setWordCount;
 
   // Only the running round uses these.
+  RowComparator comparator;
+  RowComparator alignedComparator;
   PlanTree tree;
   long treeWorkCount;
   @Nullable PlanNode root;
+
+  /** The columns of the comparators. The screens of {@link #tree} read no others. */
+  private ColumnSet sentColumns;
 
   private final Semaphore reportPermit = new Semaphore(1);
 
@@ -42,11 +47,13 @@ public final class RegionState {
   private RegionState(KernelSelector kernels, RoundTask task) {
     this.kernels = kernels;
     this.task = task;
+    setWordCount = task.agreeSets().length;
+    sentColumns = task.sentColumns();
     comparator = new RowComparator(kernels, task, /* aligned= */ false);
     alignedComparator = new RowComparator(kernels, task, /* aligned= */ true);
     sets = new SetIndex(kernels, task);
-    tree = new PlanTree(comparator.setWordCount, task.agreeSets()[0].length);
-    witnesses = new SetList(comparator.setWordCount);
+    tree = new PlanTree(setWordCount, task.agreeSets()[0].length);
+    witnesses = new SetList(setWordCount);
   }
 
   public static RegionState create(KernelSelector kernels, RoundTask task, Compute compute) {
@@ -79,8 +86,30 @@ public final class RegionState {
 
   /** Returns the memory that this state takes between two rounds. */
   public long countBytes() {
-    return (long) SET_COPY_COUNT * Long.BYTES * comparator.setWordCount * countSets()
-        + tree.getByteCount();
+    return (long) SET_COPY_COUNT * Long.BYTES * setWordCount * countSets() + tree.getByteCount();
+  }
+
+  /** Returns whether the records of {@code roundTask} omit columns; see {@link OpenPairs}. */
+  public boolean isPartial(RoundTask roundTask) {
+    return !roundTask.sentColumns().equals(task.sentColumns());
+  }
+
+  /** Prepares a round on the records of {@code roundTask}. */
+  void selectRecords(RoundTask roundTask) {
+    if (!roundTask.sentColumns().equals(sentColumns)) {
+      if (!roundTask.sentColumns().containsAll(sentColumns)) {
+        dropPlans();
+      }
+      comparator = new RowComparator(kernels, roundTask, /* aligned= */ false);
+      alignedComparator = new RowComparator(kernels, roundTask, /* aligned= */ true);
+      sentColumns = roundTask.sentColumns();
+    }
+  }
+
+  void dropPlans() {
+    tree = new PlanTree(setWordCount, countSets());
+    treeWorkCount = 0;
+    root = null;
   }
 
   long countSets() {
@@ -96,11 +125,11 @@ public final class RegionState {
   }
 
   private synchronized long[][] copyWitnesses() {
-    return SetList.concatenate(comparator.setWordCount, List.of(witnesses));
+    return SetList.concatenate(setWordCount, List.of(witnesses));
   }
 
   private synchronized void removeWitnesses(int count) {
-    SetList rest = new SetList(comparator.setWordCount);
+    SetList rest = new SetList(setWordCount);
     for (int i = count; i < witnesses.size(); i++) {
       rest.add(witnesses.getWords(), i);
     }

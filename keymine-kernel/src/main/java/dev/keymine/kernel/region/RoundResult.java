@@ -8,9 +8,15 @@ import dev.keymine.lattice.PackedSets;
  *
  * @param finished by partition, whether the region is finished on its rows
  * @param workCount the rows that were split and the pairs that were compared
+ * @param openRows the rows of the {@link OpenPairs} of partial records, two for each pair. A row is
+ *     the index of its partition, followed by 32 bits of its index in that.
  */
 public record RoundResult(
-    PackedSets agreeSets, boolean[] finished, Witnesses witnesses, long workCount) {
+    PackedSets agreeSets,
+    boolean[] finished,
+    Witnesses witnesses,
+    long workCount,
+    long[] openRows) {
 
   public boolean isFinished() {
     return areAllFinished(finished);

@@ -1,7 +1,6 @@
 package dev.keymine.kernel.region;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.record.Witnesses;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the threads of a {@link RegionRound} share: rows, agree sets and plans. Thread-safe. */
@@ -41,6 +41,12 @@ final class RoundState {
   final SetIndex sets;
   final Witnesses.Builder witnessRows;
 
+  /**
+   * Whether the records are partial. A reported pair then joins the {@link OpenPairs}, and refutes
+   * nothing in this round.
+   */
+  final boolean listsPairs;
+
   /** Nodes whose pending pairs are to be checked before any more groups are searched. */
   final Queue<PlanNode> dueNodes = new ConcurrentLinkedQueue<>();
 
@@ -64,11 +70,21 @@ final class RoundState {
   @GuardedBy("this")
   private final Set<PlanNode> waitingNodes = new HashSet<>();
 
+  /** As {@link RoundResult#openRows}. */
+  @GuardedBy("this")
+  private final LongStream.Builder openRows = LongStream.builder();
+
   RoundState(
-      RegionState region, long[][] partitions, RoundBudget budget, BooleanSupplier cancelled) {
+      RegionState region,
+      RoundTask task,
+      long[][] partitions,
+      RoundBudget budget,
+      BooleanSupplier cancelled) {
     this.region = region;
     kernels = region.kernels;
-    task = region.task;
+    this.task = task;
+    listsPairs = region.isPartial(task);
+    region.selectRecords(task);
     this.partitions = partitions;
     this.budget = budget;
     this.cancelled = cancelled;
@@ -78,11 +94,7 @@ final class RoundState {
     tree = region.tree;
     treeWorkCount = region.treeWorkCount;
     witnessRows = new Witnesses.Builder(comparator.setWordCount);
-    int[] columnIndexes = task.digestColumnIndexes();
-    digestFields =
-        columnIndexes == null
-            ? null
-            : Arrays.stream(columnIndexes).map(task.layout()::findField).toArray();
+    digestFields = task.findDigestFields();
     partitionStarts = new int[partitions.length];
     for (int i = 1; i < partitions.length; i++) {
       // The gap keeps the starts of empty partitions distinct.
@@ -143,6 +155,11 @@ final class RoundState {
       overflowed = true;
       return;
     }
+    if (listsPairs) {
+      addOpenPair(findRow((int) (rows >>> 32)), findRow((int) rows));
+      return;
+    }
+
     region.addWitness(agreeSet);
     if (digestFields != null) {
       witnessRows.addWitness(
@@ -150,6 +167,16 @@ final class RoundState {
           computeDigest((int) (rows >>> 32), digestFields),
           computeDigest((int) rows, digestFields));
     }
+  }
+
+  /** Ends the round without a finished partition. */
+  void cancelRound() {
+    overflowed = true;
+  }
+
+  /** May be called only once. */
+  synchronized long[] takeOpenRows() {
+    return openRows.build().toArray();
   }
 
   boolean isWitnessBudgetSpent() {
@@ -217,15 +244,23 @@ final class RoundState {
     waitingNodes.clear();
   }
 
-  private long computeDigest(int rowIndex, int[] fields) {
+  private synchronized void addOpenPair(long firstRow, long secondRow) {
+    openRows.add(firstRow).add(secondRow);
+  }
+
+  /** Turns an index in the round into a row of {@link RoundResult#openRows}. */
+  private long findRow(int rowIndex) {
     int position = Arrays.binarySearch(partitionStarts, rowIndex);
     int partition = position < 0 ? ~position - 1 : position;
-    int row = (rowIndex - partitionStarts[partition]) * comparator.recordWordCount;
-    RecordLayout layout = task.layout();
-    long digest = 0;
-    for (int field : fields) {
-      digest = Witnesses.extendDigest(digest, layout.readField(partitions[partition], row, field));
-    }
-    return digest;
+    return (long) partition << 32 | (rowIndex - partitionStarts[partition]);
+  }
+
+  private long computeDigest(int rowIndex, int[] fields) {
+    long row = findRow(rowIndex);
+    return Witnesses.computeDigest(
+        task.layout(),
+        partitions[(int) (row >>> 32)],
+        (int) row * comparator.recordWordCount,
+        fields);
   }
 }

@@ -2,6 +2,7 @@ package dev.keymine.kernel.region;
 
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.lattice.ColumnSet;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,55 @@ public record RoundTask(
         : implications;
   }
 
+  int @Nullable [] findDigestFields() {
+    return digestColumnIndexes == null
+        ? null
+        : Arrays.stream(digestColumnIndexes).map(layout::findField).toArray();
+  }
+
   public RoundTask withAgreeSets(long[][] sets) {
     return copyTask(region, sets, planningWorkLimit);
+  }
+
+  /** Returns the sent columns on which no pair of the region agrees. */
+  public ColumnSet findOmittableColumns() {
+    return region.findDifferingColumns(sentColumns.minus(route), closures);
+  }
+
+  /**
+   * Returns the task for records in {@code partialLayout}, which lacks some of the {@link
+   * #findOmittableColumns}. Its rounds only list {@link OpenPairs}, about {@code maxPairCount} at
+   * most.
+   */
+  public RoundTask selectColumns(RecordLayout partialLayout, int maxPairCount) {
+    int[] bits = sentColumns.toArray();
+    ColumnSet selected =
+        route
+            .retainBelow(0)
+            .with(
+                Arrays.stream(partialLayout.columnIndexes())
+                    .map(columnIndex -> bits[layout.findField(columnIndex)])
+                    .toArray());
+    if (lostSets != null || !findOmittableColumns().containsAll(sentColumns.minus(selected))) {
+      throw new IllegalArgumentException(
+          "The region %s needs more than the columns %s".formatted(region, selected));
+    }
+
+    return new RoundTask(
+        partialLayout,
+        nullsDistinct,
+        region,
+        route,
+        selected,
+        closures,
+        implications,
+        agreeSets,
+        coverRhs,
+        Math.clamp(maxPairCount, 1, witnessBudget),
+        UNLIMITED_PLANNING_WORK,
+        limits,
+        null,
+        null);
   }
 
   /** Returns the task for the region's path alone, which needs no planning of branches. */

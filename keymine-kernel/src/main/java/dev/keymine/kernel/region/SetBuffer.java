@@ -49,6 +49,14 @@ final class SetBuffer {
     size++;
   }
 
+  /** Replaces set {@code index} with the last one. */
+  void removeSet(int index) {
+    size--;
+    for (long[] array : words) {
+      array[index] = array[size];
+    }
+  }
+
   /** Appends the sets of {@code source} from {@code start} on. */
   void addAll(SetBuffer source, int start) {
     reserveSets(source.size - start);

@@ -116,14 +116,14 @@ final class RandomStream {
   long[] packRecords(List<long[]> selectedRows, RecordLayout layout) {
     long[] records = new long[selectedRows.size() * layout.getWordCount() + 1];
     for (int row = 0; row < selectedRows.size(); row++) {
-      int flagOffset = layout.offsets()[columnCount];
-      records[row * layout.getWordCount() + flagOffset / Long.SIZE] =
-          newRows.contains(selectedRows.get(row)) ? 1L << flagOffset : 0;
-      for (int field = 0; field < columnCount; field++) {
+      long[] codes = selectedRows.get(row);
+      for (int field = 0; field < layout.columnIndexes().length; field++) {
+        int column = layout.columnIndexes()[field];
+        long code =
+            column != RecordLayout.NEW_ROW_COLUMN ? codes[column] : newRows.contains(codes) ? 1 : 0;
         for (int bit = 0; bit < layout.getCodeBits(field); bit++) {
           int offset = layout.offsets()[field] + bit;
-          records[row * layout.getWordCount() + offset / Long.SIZE] |=
-              (selectedRows.get(row)[field + 1] >>> bit & 1) << offset;
+          records[row * layout.getWordCount() + offset / Long.SIZE] |= (code >>> bit & 1) << offset;
         }
       }
     }

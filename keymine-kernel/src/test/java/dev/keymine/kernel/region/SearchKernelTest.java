@@ -122,6 +122,101 @@ class SearchKernelTest {
     assertThat(checkedNullModes).as("values of nullsDistinct").hasSize(2);
   }
 
+  /**
+   * Rounds on whole and on partial records take turns on one state. The cover has the sets of the
+   * other partitions, so few pairs are open, and many of the others agree on an omitted column.
+   */
+  @ParameterizedTest
+  @CsvSource({"400, 6, 60", "120, 14, 600", "40, 36, 300", "20, 140, 120"})
+  void listsEachOpenPairOfPartialRecords(int seedCount, int columnCount, int maxRowCount) {
+    int openPairCount = 0;
+    int foreignPairCount = 0;
+    int unfinishedCount = 0;
+
+    for (int seed = 0; seed < seedCount; seed++) {
+      RandomStream stream = new RandomStream(seed, columnCount, maxRowCount, 56);
+      stream.layout = stream.layout.selectColumns(column -> column > 0);
+      SplittableRandom random = stream.random;
+      ColumnSet route = stream.drawSet(1);
+      ColumnSet excluded = stream.drawSet(Math.min(6, 1 + columnCount / 3)).minus(route);
+      PairRegion region = drawRegion(stream, route);
+      region =
+          new PairRegion(
+                  region.path(),
+                  region.allowed(),
+                  region.excluded(),
+                  region.rhs(),
+                  PairRegion.UNLIMITED)
+              .removeColumns(excluded);
+      List<List<long[]>> partitions = partitionRows(stream, route);
+      List<ColumnSet> cover = new ArrayList<>(compareAllPairs(stream, stream.rows, route));
+      int divisor = 1 << seed % 6;
+      cover.removeIf(_ -> random.nextInt(divisor) == 0);
+      RoundLimits limits =
+          new RoundLimits(
+              2 << 3 * random.nextInt(5),
+              1 << random.nextInt(6),
+              1 << random.nextInt(14),
+              /* forcesScreens= */ seed % 3 == 0);
+      RoundTask task = stream.createTask(region, route, cover, Integer.MAX_VALUE, limits);
+      RegionState state = RegionState.create(kernels, task, compute);
+
+      for (List<long[]> rows : partitions) {
+        ColumnSet omitted = region.excluded().minus(stream.drawSet(random.nextInt(3)));
+        RoundTask roundTask =
+            random.nextInt(4) == 0
+                ? task
+                : task.selectColumns(
+                    stream.layout.selectColumns(column -> !omitted.contains(column)),
+                    random.nextInt(5) == 0 && !omitted.isEmpty() ? 8 : Integer.MAX_VALUE);
+        RoundResult result =
+            RegionRound.searchPartitions(
+                state,
+                roundTask,
+                new long[][] {stream.packRecords(rows, roundTask.layout())},
+                new boolean[1],
+                new CountingMemory(1L << 30),
+                compute,
+                () -> false);
+
+        OpenPairs pairs =
+            OpenPairs.comparePairs(
+                kernels,
+                task,
+                stream.packRecords(
+                    Arrays.stream(result.openRows())
+                        .mapToObj(row -> rows.get((int) row))
+                        .toList()));
+        long[][] fetchedSets = pairs.packSets(compute).unpackSets(compute);
+        state.addSets(fetchedSets);
+        openPairCount += pairs.countRegionPairs();
+        foreignPairCount += pairs.countForeignPairs();
+        unfinishedCount += result.isFinished() ? 0 : 1;
+
+        Set<ColumnSet> agreeSets = compareAllPairs(stream, rows, route);
+        for (long[][] sets : List.of(fetchedSets, result.agreeSets().unpackSets(compute))) {
+          for (int i = 0; i < sets[0].length; i++) {
+            cover.add(ColumnSet.read(sets, i));
+            assertThat(agreeSets.contains(cover.getLast())).as("seed %d", seed).isTrue();
+          }
+        }
+        ColumnSet allExcluded = region.excluded();
+        List<ColumnSet> regionSets =
+            agreeSets.stream().filter(set -> set.intersect(allExcluded).isEmpty()).toList();
+        assertThat(
+                result.isFinished()
+                    && refutesMore(
+                        regionSets, cover, region.allowed(), region.rhs(), PairRegion.UNLIMITED))
+            .as("seed %d, %s, omitted %s", seed, region, omitted)
+            .isFalse();
+      }
+    }
+
+    assertThat(openPairCount).isGreaterThan(seedCount);
+    assertThat(foreignPairCount).isGreaterThan(seedCount);
+    assertThat(unfinishedCount).isBetween(1, seedCount);
+  }
+
   /** One step lists all pairs of the group, and nearly each refutes something new. */
   @Test
   void stopsWithinAStepAtTwiceItsWitnessBudget() {

@@ -10,6 +10,8 @@ import java.util.function.IntPredicate;
  *
  * @param recordCounts by stream
  * @param truncated by stream, whether a holder has left out rows with a conflicting fingerprint
+ * @param partial whether the records lack some fields, which the reducer may fetch from the outputs
+ * @param receivedBytes what the holders have sent
  */
 public record LoadedTask(
     String workerId,
@@ -17,7 +19,9 @@ public record LoadedTask(
     List<StreamPlan> streams,
     IntPredicate hasBucket,
     long[] recordCounts,
-    boolean[] truncated) {
+    boolean[] truncated,
+    boolean partial,
+    long receivedBytes) {
 
   public StreamInput getInput(int streamIndex) {
     StreamPlan stream = streams.get(streamIndex);

@@ -2,6 +2,7 @@ package dev.keymine.engine.shuffle.driver;
 
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.rpc.Request;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param locateSplits returns the split ids by holder each time that the outputs are packed, whose
  *     rows the caller must account for; null for the whole table
  * @param design if present, it makes the tasks, and a bucket may be in several
+ * @param choosePartialLayout returns the fields of the only stream with which the next task is
+ *     loaded, or null for all
  */
 public record ShufflePlan(
     List<StreamPlan> streams,
@@ -28,7 +31,8 @@ public record ShufflePlan(
     Function<PackRows, Request<PackRows.Receipt>> wrapRequest,
     @Nullable Supplier<Map<String, int[]>> locateSplits,
     Scheduling scheduling,
-    @Nullable BlockDesign design) {
+    @Nullable BlockDesign design,
+    Supplier<@Nullable RecordLayout> choosePartialLayout) {
 
   /** How buckets become tasks. */
   public enum Scheduling {
@@ -50,7 +54,15 @@ public record ShufflePlan(
       Function<PackRows, Request<PackRows.Receipt>> wrapRequest,
       @Nullable Supplier<Map<String, int[]>> locateSplits,
       Scheduling scheduling) {
-    this(streams, bucketBytes, reducerCount, wrapRequest, locateSplits, scheduling, null);
+    this(
+        streams,
+        bucketBytes,
+        reducerCount,
+        wrapRequest,
+        locateSplits,
+        scheduling,
+        null,
+        () -> null);
   }
 
   /** Plans a shuffle of codes. */
@@ -67,6 +79,18 @@ public record ShufflePlan(
     this(streams, bucketBytes, reducerCount, wrapRequest, null, Scheduling.UNIFORM);
   }
 
+  public ShufflePlan withPartialLayouts(Supplier<@Nullable RecordLayout> chooseLayout) {
+    return new ShufflePlan(
+        streams,
+        bucketBytes,
+        reducerCount,
+        wrapRequest,
+        locateSplits,
+        scheduling,
+        design,
+        chooseLayout);
+  }
+
   double sumBytes() {
     double totalBytes = 0;
     for (double bytes : bucketBytes) {
@@ -79,6 +103,13 @@ public record ShufflePlan(
     double[] selectedBytes = new double[bucketBytes.length];
     Arrays.setAll(selectedBytes, bucket -> filter.test(bucket) ? bucketBytes[bucket] : 0);
     return new ShufflePlan(
-        streams, selectedBytes, reducerCount, wrapRequest, locateSplits, scheduling, design);
+        streams,
+        selectedBytes,
+        reducerCount,
+        wrapRequest,
+        locateSplits,
+        scheduling,
+        design,
+        choosePartialLayout);
   }
 }

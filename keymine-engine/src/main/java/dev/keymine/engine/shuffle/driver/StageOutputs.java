@@ -10,7 +10,9 @@ import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.record.RecordLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class StageOutputs {
   private final ClusterSession session;
   private final List<StreamPlan> streams;
+  private final Supplier<@Nullable RecordLayout> choosePartialLayout;
   private final long stageId;
   private final short[] rangeByBucket;
   private final List<String> relayIds;
@@ -37,6 +40,7 @@ final class StageOutputs {
     this.session = session;
     this.stageId = stageId;
     streams = plan.streams();
+    choosePartialLayout = plan.choosePartialLayout();
     relayIds = session.stages.planRelays(plan.reducerCount());
     recordCountsByStream = new long[streams.size()][ranges.count()];
     rangeByBucket = ranges.rangeByBucket();
@@ -121,10 +125,14 @@ final class StageOutputs {
   LoadedTask loadTask(TaskQueue.Task task, String workerId, JobLeases.Lease lease) {
     long[] recordCounts = new long[streams.size()];
     int[] bounds = getBounds(task.start(), task.end());
+    RecordLayout partialLayout = choosePartialLayout.get();
     long bytes = 0;
     for (int stream = 0; stream < recordCounts.length; stream++) {
       recordCounts[stream] = countRecords(stream, bounds);
-      bytes += recordCounts[stream] * streams.get(stream).layout().getByteCount();
+      bytes +=
+          recordCounts[stream]
+              * Objects.requireNonNullElse(partialLayout, streams.get(stream).layout())
+                  .getByteCount();
     }
     lease.addWorker(workerId);
     session.client.call(
@@ -137,7 +145,8 @@ final class StageOutputs {
             outputs,
             bounds,
             (long) task.bytes(),
-            relayIds));
+            relayIds,
+            partialLayout));
     session.statistics.countReceivedBytes(workerId, bytes);
     return new LoadedTask(
         workerId,
@@ -148,7 +157,9 @@ final class StageOutputs {
                 && task.start() <= rangeByBucket[bucket]
                 && rangeByBucket[bucket] < task.end(),
         recordCounts,
-        truncated);
+        truncated,
+        partialLayout != null,
+        bytes);
   }
 
   private synchronized void addReceipt(HolderReceipt holder) {

@@ -90,6 +90,7 @@ final class StagePass<R> {
     boolean raced;
     volatile long loadedNanos;
     volatile boolean loaded;
+    volatile boolean needsOutputs = true;
 
     Attempt(TaskQueue.Task task, Reducer reducer, StageOutputs outputs) {
       this.task = task;
@@ -270,7 +271,7 @@ final class StagePass<R> {
         && pool.hasWaitingStages()
         && stage.isAdmitted()
         && !Objects.requireNonNull(queue).hasWaitingTasks()
-        && attempts.stream().allMatch(attempt -> attempt.loaded);
+        && attempts.stream().noneMatch(attempt -> attempt.needsOutputs);
   }
 
   private boolean commitResult(Result<R> result) {
@@ -309,6 +310,7 @@ final class StagePass<R> {
       LoadedTask task = attempt.outputs.loadTask(attempt.task, attempt.workerId, lease);
       attempt.loadedNanos = System.nanoTime();
       attempt.loaded = true;
+      attempt.needsOutputs = task.partial();
       result = new Result<>(attempt.task, process.apply(task));
     } catch (RuntimeException | Error e) {
       cause = e;

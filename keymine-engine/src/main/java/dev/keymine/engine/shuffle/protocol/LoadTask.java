@@ -1,9 +1,11 @@
 package dev.keymine.engine.shuffle.protocol;
 
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a reducer pull some ranges of each of {@code outputs}, and keep them under the lease {@code
@@ -13,6 +15,8 @@ import java.util.List;
  * @param rangeBounds the start and the end of each of some disjoint runs of ranges
  * @param plannedBytes the records' size in the unit of {@link RecordLayout#getPlannedBytes}
  * @param relayIds the workers of the relay grid, or none to call the holders directly
+ * @param partialLayout if present, the fields of the only stream that are pulled now. The reducer
+ *     may fetch the others while it keeps the task.
  */
 public record LoadTask(
     JobTag tag,
@@ -22,7 +26,8 @@ public record LoadTask(
     List<Output> outputs,
     int[] rangeBounds,
     long plannedBytes,
-    List<String> relayIds)
+    List<String> relayIds,
+    @Nullable RecordLayout partialLayout)
     implements Request<Acknowledgement> {
 
   public record Output(String holderId, long outputId) {}

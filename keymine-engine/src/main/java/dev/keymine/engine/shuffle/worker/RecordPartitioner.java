@@ -10,7 +10,9 @@ import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.rpc.ByteSlice;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Radix-partitions received records by key, in parallel, with one copy. */
 final class RecordPartitioner {
@@ -25,7 +27,11 @@ final class RecordPartitioner {
   private final int wordCount;
   private final long[][] partitions;
 
-  private RecordPartitioner(StreamInput input, int partitionCount) {
+  /** By partition and record, its index in the concatenated blocks. Null if it is not needed. */
+  private final int @Nullable [][] origins;
+
+  private RecordPartitioner(StreamInput input, int partitionCount, int @Nullable [][] origins) {
+    this.origins = origins;
     this.input = input;
     recordBytes = input.layout().getByteCount();
     wordCount = input.layout().getWordCount();
@@ -35,7 +41,17 @@ final class RecordPartitioner {
   /** Partitions {@code blocks} into at most {@link Short#MAX_VALUE} partitions. */
   static long[][] partitionRecords(
       List<ByteSlice> blocks, StreamInput input, int partitionCount, Compute compute) {
-    RecordPartitioner partitioner = new RecordPartitioner(input, partitionCount);
+    return partitionRecords(blocks, input, partitionCount, compute, null);
+  }
+
+  /** Also fills {@code origins}: by partition and record, its index in the concatenated blocks. */
+  static long[][] partitionRecords(
+      List<ByteSlice> blocks,
+      StreamInput input,
+      int partitionCount,
+      Compute compute,
+      int @Nullable [][] origins) {
+    RecordPartitioner partitioner = new RecordPartitioner(input, partitionCount, origins);
     List<Run> runs = partitioner.createRuns(blocks, compute.getThreadCount());
     compute.runAll(runs.size(), i -> runs.get(i).countRecords());
     int taskCount = Math.max(1, runs.size());
@@ -58,7 +74,7 @@ final class RecordPartitioner {
     for (ByteSlice block : blocks) {
       for (int offset = 0; offset < block.length(); offset += PIECE_RECORD_COUNT * recordBytes) {
         if (runs.isEmpty() || (long) runs.getLast().recordCount * recordBytes >= runBytes) {
-          runs.add(new Run());
+          runs.add(new Run(runs.isEmpty() ? 0 : runs.getLast().getEndIndex()));
         }
         int length = Math.min(PIECE_RECORD_COUNT * recordBytes, block.length() - offset);
         runs.getLast().pieces.add(new ByteSlice(block.data(), block.offset() + offset, length));
@@ -82,6 +98,9 @@ final class RecordPartitioner {
             ErrorCode.MEMORY_EXHAUSTED, "A partition has " + length + " words");
       }
       partitions[partition] = new long[(int) length + 1];
+      if (origins != null) {
+        origins[partition] = new int[(int) length / wordCount];
+      }
     }
   }
 
@@ -93,6 +112,16 @@ final class RecordPartitioner {
     private final long[] codes = new long[PIECE_RECORD_COUNT];
     private short[] partitionIndexes = {};
     private int pieceIndex;
+
+    private final long firstIndex;
+
+    Run(long firstIndex) {
+      this.firstIndex = firstIndex;
+    }
+
+    long getEndIndex() {
+      return firstIndex + recordCount;
+    }
 
     void countRecords() {
       partitionIndexes = new short[recordCount];
@@ -106,10 +135,22 @@ final class RecordPartitioner {
     }
 
     void copyRecords() {
+      if (origins != null) {
+        listOrigins(origins);
+      }
+
       int recordIndex = 0;
       for (ByteSlice piece : pieces) {
         copyPiece(piece, recordIndex);
         recordIndex += piece.length() / recordBytes;
+      }
+    }
+
+    private void listOrigins(int[][] target) {
+      int[] ends = Arrays.stream(positions).map(position -> position / wordCount).toArray();
+      int origin = Math.toIntExact(getEndIndex()) - recordCount;
+      for (short partition : partitionIndexes) {
+        target[partition][ends[partition]++] = origin++;
       }
     }
 

@@ -53,8 +53,7 @@ final class RowPacker {
   private final class StreamState {
     final StreamPlan plan;
 
-    /** That of the plan, or of references. */
-    RecordLayout storedLayout;
+    SlicePacker packer;
 
     final @Nullable ConflictFilter conflictFilter;
     final @Nullable TupleCombiner combiner;
@@ -63,7 +62,7 @@ final class RowPacker {
 
     StreamState(StreamPlan plan) {
       this.plan = plan;
-      storedLayout = plan.layout();
+      packer = new SlicePacker(plan.layout());
       conflictFilter = plan.conflicts() == null ? null : new ConflictFilter(plan.conflicts());
       combiner =
           plan.tuples() == null
@@ -103,20 +102,15 @@ final class RowPacker {
   RowPacker referToRows(RowCopyCache copies) {
     RecordLayout rowLayout = request.rowLayout();
     for (int i = 0;
-        i < streams.size()
-            && rowLayout != null
-            && chunks.size() <= RecordProjection.MAX_CHUNK_COUNT;
+        i < streams.size() && rowLayout != null && chunks.size() <= SlicePacker.MAX_CHUNK_COUNT;
         i++) {
       StreamState stream = streams.get(i);
-      long[] masks = RecordProjection.findMasks(rowLayout, stream.plan.layout());
       long[][] rows =
-          masks == null
+          RecordProjection.findProjection(rowLayout, stream.plan.layout()) == null
               ? null
               : copies.copyRows(request.encodingId(), rowLayout, chunks, output, compute);
-      if (masks != null && rows != null) {
-        output.setProjection(
-            i, new RecordProjection(rows, masks, stream.plan.layout().getByteCount()));
-        stream.storedLayout = RecordProjection.REFERENCE_LAYOUT;
+      if (rows != null) {
+        stream.packer = new SlicePacker(stream.plan.layout(), rowLayout, rows);
       }
     }
     return this;
@@ -129,7 +123,7 @@ final class RowPacker {
     long cacheBytes = 0;
     for (StreamState stream : streams) {
       cacheBytes += stream.combiner == null ? 0 : stream.combiner.getSizeBytes();
-      totalBytes += rowCount * stream.storedLayout.getWordCount() * Long.BYTES;
+      totalBytes += rowCount * stream.packer.storedLayout.getWordCount() * Long.BYTES;
     }
     long threadBytes = RUN_COPY_COUNT * Math.min(runBytes, totalBytes);
     int threadCount = countThreads(threadBytes + chunkBufferBytes);
@@ -145,9 +139,10 @@ final class RowPacker {
     }
     List<PackRows.StreamReceipt> receipts = new ArrayList<>();
     for (StreamState stream : streams) {
+      output.setPacker(receipts.size(), stream.packer);
       // From the stored runs, so that the receipt adds up to the rows only if none is lost.
       long[] counts = output.countBytes(receipts.size(), request.rangeCount());
-      Arrays.setAll(counts, range -> counts[range] / stream.storedLayout.getByteCount());
+      Arrays.setAll(counts, range -> counts[range] / stream.packer.storedLayout.getByteCount());
       receipts.add(
           new PackRows.StreamReceipt(
               counts,
@@ -191,7 +186,7 @@ final class RowPacker {
       int streamIndex =
           (i + threadIndex * streams.size() / compute.getThreadCount()) % streams.size();
       StreamState stream = streams.get(streamIndex);
-      RecordBuffer buffer = new RecordBuffer(stream.storedLayout, request.rangeCount());
+      RecordBuffer buffer = new RecordBuffer(stream.packer.storedLayout, request.rangeCount());
       while (stream.hasChunks() || buffer.getSizeBytes() > 0) {
         compute
             .call(() -> packRun(stream, selection, buffer))
@@ -205,10 +200,7 @@ final class RowPacker {
       StreamState stream, RowSelection selection, RecordBuffer buffer) {
     int scannedRowCount = 0;
     // By the size of the records, since the records of a run may have to fit one page.
-    while (buffer.getSizeBytes()
-            / stream.storedLayout.getByteCount()
-            * stream.plan.layout().getByteCount()
-        < runBytes) {
+    while (stream.packer.countRecordBytes(buffer.getSizeBytes()) < runBytes) {
       if (scannedRowCount >= MAX_TASK_ROW_COUNT) {
         return Optional.empty();
       }

@@ -10,7 +10,7 @@ import java.util.function.LongPredicate;
 
 /** The rows of one chunk that have passed the filters so far, with their keys. Reusable. */
 public final class RowSelection implements CodeSource {
-  /** As a field of a record: the reference to its row; see {@link RecordProjection}. */
+  /** As a field of a record: the reference to its row; see {@link SlicePacker}. */
   static final int REFERENCE_COLUMN = -4;
 
   /** The size of all arrays, for each row of the largest chunk. */
@@ -59,7 +59,7 @@ public final class RowSelection implements CodeSource {
   public long[] readColumn(int columnIndex) {
     if (columnIndex == REFERENCE_COLUMN) {
       for (int i = 0; i < rowCount; i++) {
-        codes[i] = (long) chunkNumber << RecordProjection.ROW_INDEX_BITS | getRowIndex(i);
+        codes[i] = (long) chunkNumber << SlicePacker.ROW_INDEX_BITS | getRowIndex(i);
       }
     } else if (hasAllRows()) {
       chunk.shard().readCodes(chunk.chunkIndex(), columnIndex, codes);

@@ -31,9 +31,9 @@ public final class StageOutput {
 
   private volatile @Nullable ScratchFile file;
 
-  /** By the index of each stream whose runs have references in place of records. */
+  /** By stream index. A stream without one is sent as it is stored. */
   @GuardedBy("this")
-  private final Map<Integer, RecordProjection> projections = new HashMap<>();
+  private final Map<Integer, SlicePacker> packers = new HashMap<>();
 
   @GuardedBy("this")
   private final List<Run> runs = new ArrayList<>();
@@ -85,10 +85,9 @@ public final class StageOutput {
     throw createClosedFailure();
   }
 
-  /** Declares that the runs of a stream have references, which {@code projection} resolves. */
-  synchronized void setProjection(int streamIndex, RecordProjection projection) {
+  synchronized void setPacker(int streamIndex, SlicePacker packer) {
     checkOpen();
-    projections.put(streamIndex, projection);
+    packers.put(streamIndex, packer);
   }
 
   /** Returns the stored bytes of a stream in each of {@code rangeCount} ranges. */
@@ -106,20 +105,17 @@ public final class StageOutput {
   PullSlice.Page readPage(PullSlice request) {
     Map<Integer, List<Run>> runsByStream = new TreeMap<>();
     int nextRun = request.firstRun();
-    Map<Integer, RecordProjection> resolvers;
+    Map<Integer, SlicePacker> pagePackers;
     synchronized (this) {
       checkOpen();
-      resolvers = Map.copyOf(projections);
+      pagePackers = Map.copyOf(packers);
       for (long bytes = 0; nextRun < runs.size() && bytes < pageBytes; nextRun++) {
         Run run = runs.get(nextRun);
         int runBytes = run.countBytes(request.startRange(), request.endRange());
         if (runBytes > 0) {
           runsByStream.computeIfAbsent(run.streamIndex, _ -> new ArrayList<>()).add(run);
-          RecordProjection projection = projections.get(run.streamIndex);
-          bytes +=
-              projection == null
-                  ? runBytes
-                  : (long) runBytes / RecordProjection.REFERENCE_BYTES * projection.recordBytes;
+          SlicePacker packer = packers.get(run.streamIndex);
+          bytes += packer == null ? runBytes : packer.countRecordBytes(runBytes);
         }
       }
       nextRun = nextRun == runs.size() ? -1 : nextRun;
@@ -127,10 +123,13 @@ public final class StageOutput {
     List<PullSlice.Block> blocks = new ArrayList<>();
     runsByStream.forEach((streamIndex, streamRuns) -> {
       ByteSlice stored = copyRanges(streamRuns, request.startRange(), request.endRange());
-      RecordProjection projection = resolvers.get(streamIndex);
+      SlicePacker packer = pagePackers.get(streamIndex);
       blocks.add(
           new PullSlice.Block(
-              streamIndex, projection == null ? stored : projection.packRecords(stored)));
+              streamIndex,
+              packer == null
+                  ? stored
+                  : packer.packRecords(stored, request.layout(), request.recordIndexes())));
     });
     return new PullSlice.Page(blocks, nextRun);
   }
@@ -155,7 +154,7 @@ public final class StageOutput {
       closed = true;
       runs.forEach(this::releaseData);
       runs.clear();
-      projections.clear();
+      packers.clear();
     }
     closeFile();
   }

@@ -11,12 +11,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** One execution of {@link LoadTask}. */
+/** Pulls the pages of one {@link LoadTask}. Thread-safe. */
 final class TaskLoader {
   /** Enough pages in flight to fill a link, while some wait for a busy holder. */
-  private static final int CONCURRENT_PULL_COUNT = 16;
+  static final int CONCURRENT_PULL_COUNT = 16;
 
-  private final LoadTask request;
+  final LoadTask request;
   private final TaskRecords records;
   private final RelayRouter router;
 
@@ -36,7 +36,7 @@ final class TaskLoader {
   }
 
   void loadSlices() {
-    records.reserve(request.plannedBytes());
+    records.startLoading(this);
     List<LoadTask.Output> outputs = new ArrayList<>(request.outputs());
     // Reducers that start together must not all call the same holders first.
     Collections.shuffle(outputs, ThreadLocalRandom.current());
@@ -56,17 +56,27 @@ final class TaskLoader {
     for (int run = 0; run >= 0; ) {
       PullSlice pull =
           new PullSlice(
-              request.tag(), request.stageId(), output.outputId(), startRange, endRange, run);
-      try {
-        PullSlice.Page page =
-            request.relayIds().isEmpty()
-                ? router.call(output.holderId(), pull)
-                : router.callOnAnyRoute(output.holderId(), pull);
-        records.addPage(pull, page);
-        run = page.nextRun();
-      } catch (KeymineException e) {
-        throw e.attributeToPeer(output.holderId());
-      }
+              request.tag(),
+              request.stageId(),
+              output.outputId(),
+              startRange,
+              endRange,
+              run,
+              request.partialLayout(),
+              /* recordIndexes= */ null);
+      PullSlice.Page page = pullPage(output.holderId(), pull);
+      records.addPage(output.holderId(), pull, page);
+      run = page.nextRun();
+    }
+  }
+
+  PullSlice.Page pullPage(String holderId, PullSlice pull) {
+    try {
+      return request.relayIds().isEmpty()
+          ? router.call(holderId, pull)
+          : router.callOnAnyRoute(holderId, pull);
+    } catch (KeymineException e) {
+      throw e.attributeToPeer(holderId);
     }
   }
 }

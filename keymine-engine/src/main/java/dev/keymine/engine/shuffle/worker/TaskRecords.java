@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -27,7 +28,10 @@ public final class TaskRecords implements JobRegistry.Resource {
   private final Map<Integer, StreamSlot> partitionedStreams = new ConcurrentHashMap<>();
 
   @GuardedBy("this")
-  private final Map<BlockId, ByteSlice> blocks = new HashMap<>();
+  private final Map<BlockId, PulledBlock> blocks = new HashMap<>();
+
+  /** Null until the task is loaded. */
+  private volatile @Nullable TaskLoader loader;
 
   @GuardedBy("this")
   private long receivedBytes;
@@ -55,18 +59,27 @@ public final class TaskRecords implements JobRegistry.Resource {
     }
   }
 
+  /** The records that {@code holderId} has sent for {@code request}. */
+  record PulledBlock(String holderId, PullSlice request, ByteSlice records) {}
+
   private static final class StreamSlot {
     final ReentrantLock lock = new ReentrantLock();
     long @Nullable [][] partitions;
     @Nullable List<ByteSlice> blocks;
+    @Nullable PartialRecords partialRecords;
   }
 
   TaskRecords(Memory memory) {
     this.memory = memory;
   }
 
+  void startLoading(TaskLoader source) {
+    loader = source;
+    reserve(source.request.plannedBytes());
+  }
+
   /** Makes sure that memory is reserved for {@code recordBytes} of records in all. */
-  synchronized void reserve(long recordBytes) {
+  private synchronized void reserve(long recordBytes) {
     if (released) {
       throw new KeymineException(ErrorCode.STATE_LOST, "The task has been released");
     }
@@ -78,14 +91,14 @@ public final class TaskRecords implements JobRegistry.Resource {
   }
 
   /** Ignores a repeated page. */
-  synchronized void addPage(PullSlice request, PullSlice.Page page) {
+  synchronized void addPage(String holderId, PullSlice request, PullSlice.Page page) {
     for (PullSlice.Block block : page.blocks()) {
       BlockId id =
           new BlockId(
               request.outputId(), request.startRange(), request.firstRun(), block.streamIndex());
       if (!blocks.containsKey(id)) {
         reserve(receivedBytes + block.records().length());
-        blocks.put(id, block.records());
+        blocks.put(id, new PulledBlock(holderId, request, block.records()));
         receivedBytes += block.records().length();
       }
     }
@@ -117,9 +130,34 @@ public final class TaskRecords implements JobRegistry.Resource {
     slot.lock.lock();
     try {
       if (slot.blocks == null) {
-        slot.blocks = takeBlocks(input, expectedRecordCount);
+        slot.blocks = takeWholeBlocks(slot, input, expectedRecordCount);
       }
       return slot.blocks;
+    } finally {
+      slot.lock.unlock();
+    }
+  }
+
+  /**
+   * Returns null if the task was loaded with whole records, or another method has completed them.
+   * Fails as {@link #getPartitions} does.
+   */
+  public @Nullable PartialRecords findPartialRecords(StreamInput input, long expectedRecordCount) {
+    StreamSlot slot = getSlot(input);
+    slot.lock.lock();
+    try {
+      TaskLoader source = Objects.requireNonNull(loader);
+      RecordLayout layout = source.request.partialLayout();
+      if (layout != null
+          && slot.partialRecords == null
+          && slot.partitions == null
+          && slot.blocks == null) {
+        reserve(PartialRecords.countPlannedBytes(input.layout(), expectedRecordCount));
+        slot.partialRecords =
+            new PartialRecords(
+                source, input, layout, takeBlocks(input, layout, expectedRecordCount));
+      }
+      return slot.partialRecords;
     } finally {
       slot.lock.unlock();
     }
@@ -152,7 +190,7 @@ public final class TaskRecords implements JobRegistry.Resource {
         reservePadding(input.layout(), expectedRecordCount);
         long[][] partitions =
             RecordPartitioner.partitionRecords(
-                takeBlocks(input, expectedRecordCount), input, partitionCount, compute);
+                takeWholeBlocks(slot, input, expectedRecordCount), input, partitionCount, compute);
         filter.accept(partitions);
         slot.partitions = partitions;
       }
@@ -162,16 +200,31 @@ public final class TaskRecords implements JobRegistry.Resource {
     }
   }
 
-  private synchronized List<ByteSlice> takeBlocks(StreamInput input, long expectedRecordCount) {
+  /** The caller holds the lock of {@code slot}. */
+  private List<ByteSlice> takeWholeBlocks(
+      StreamSlot slot, StreamInput input, long expectedRecordCount) {
+    PartialRecords partial = findPartialRecords(input, expectedRecordCount);
+    if (partial == null) {
+      return takeBlocks(input, input.layout(), expectedRecordCount).stream()
+          .map(PulledBlock::records)
+          .toList();
+    }
 
-    List<ByteSlice> accepted = new ArrayList<>();
+    List<ByteSlice> whole = partial.completeBlocks();
+    slot.partialRecords = null;
+    return whole;
+  }
+
+  private synchronized List<PulledBlock> takeBlocks(
+      StreamInput input, RecordLayout layout, long expectedRecordCount) {
+    List<PulledBlock> accepted = new ArrayList<>();
     long recordCount = 0;
-    for (Iterator<Map.Entry<BlockId, ByteSlice>> iterator = blocks.entrySet().iterator();
+    for (Iterator<Map.Entry<BlockId, PulledBlock>> iterator = blocks.entrySet().iterator();
         iterator.hasNext(); ) {
-      Map.Entry<BlockId, ByteSlice> block = iterator.next();
+      Map.Entry<BlockId, PulledBlock> block = iterator.next();
       if (block.getKey().streamIndex() == input.streamIndex()) {
         accepted.add(block.getValue());
-        recordCount += block.getValue().length() / input.layout().getByteCount();
+        recordCount += block.getValue().records().length() / layout.getByteCount();
         iterator.remove();
       }
     }

@@ -51,15 +51,15 @@ class RowCopyCacheTest {
                           : random.nextInt(sourceBits[column] + 1))
                   .toArray());
       StageOutput reader = createOutput();
-      RecordProjection projection =
-          new RecordProjection(
+      SlicePacker packer =
+          new SlicePacker(
+              target,
+              source,
               Objects.requireNonNull(
                   cache.copyRows(
-                      "encoding " + seed, source, CHUNKS, reader, new SequentialCompute())),
-              Objects.requireNonNull(RecordProjection.findMasks(source, target)),
-              target.getByteCount());
+                      "encoding " + seed, source, CHUNKS, reader, new SequentialCompute())));
 
-      ByteSlice records = projection.packRecords(packChunks(RecordProjection.REFERENCE_LAYOUT));
+      ByteSlice records = packer.packRecords(packChunks(SlicePacker.REFERENCE_LAYOUT), null, null);
 
       ByteSlice expected = packChunks(target);
       assertThat(Arrays.copyOf(records.data(), records.length()))
@@ -70,11 +70,11 @@ class RowCopyCacheTest {
   }
 
   @Test
-  void findsNoMasksForColumnsInAnotherOrder() {
+  void findsNoProjectionForColumnsInAnotherOrder() {
     RecordLayout source = RecordLayout.create(0, new int[] {0, 1}, new int[] {8, 8});
 
     assertThat(
-            RecordProjection.findMasks(
+            RecordProjection.findProjection(
                 source, RecordLayout.create(0, new int[] {1, 0}, new int[] {8, 8})))
         .isNull();
   }

@@ -91,7 +91,8 @@ class StageOutputTest {
     JobTag tag = new JobTag("job", 1, "user", JobOptions.Priority.NORMAL);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     for (int run = 0; run >= 0; ) {
-      PullSlice.Page page = output.readPage(new PullSlice(tag, 1, output.outputId, 1, 3, run));
+      PullSlice.Page page =
+          output.readPage(new PullSlice(tag, 1, output.outputId, 1, 3, run, null, null));
       page.blocks()
           .forEach(block -> bytes.write(block.records().data(), 0, block.records().length()));
       run = page.nextRun();

@@ -208,7 +208,8 @@ final class RegionTaskShuffler {
             createWrapper(scope == null ? null : scope.selectAllRows()),
             /* locateSplits= */ null,
             ShufflePlan.Scheduling.UNIFORM,
-            design),
+            design,
+            () -> null),
         rows -> state.addWork(RegionSearch.WORK_PER_SHUFFLED_ROW * rows.getRecordCount(0)));
   }
 
@@ -267,6 +268,14 @@ final class RegionTaskShuffler {
             session.tag, request, rows.scope().selectSplits(request.shardIndexes()));
   }
 
+  /** The kernel reorders the records of a next night, which then could not be fetched. */
+  private ColumnSet findOmittableColumns(RegionTask task, ColumnSet sentColumns) {
+    return findPairScope() != null
+        ? state.space.getEmptySet()
+        : task.region()
+            .findDifferingColumns(sentColumns.minus(task.route()), state.space.closures());
+  }
+
   private void shuffleRows(RegionTask task, ShufflePlan plan, Consumer<LoadedTask> finishTask) {
     session.statistics.addCount("wide_shuffles", 1);
     StreamPlan stream = plan.streams().getFirst();
@@ -277,18 +286,31 @@ final class RegionTaskShuffler {
             streams.getWideColumns(task.route()),
             plan.reducerCount(),
             RoundTask.UNLIMITED_PLANNING_WORK);
+    ColumnChooser chooser =
+        new ColumnChooser(
+            session, streams, input.sentColumns(), findOmittableColumns(task, input.sentColumns()));
+    String bytesCounter = task.isWithinCell() ? "heavy_value_bytes" : "light_value_bytes";
+
     try (RegionRounds rounds = new RegionRounds(session, state, collector, task, input)) {
       shuffler.shuffleRows(
-          plan,
+          plan.withPartialLayouts(chooser::chooseLayout),
           rows -> {
-            rounds.searchRows(rows);
+            rounds.searchRows(
+                rows,
+                reply -> {
+                  chooser.recordRound(rows, reply);
+                  if (reply.fetch() != null) {
+                    session.statistics.countReceivedBytes(
+                        rows.workerId(), reply.fetch().sizeBytes());
+                    session.statistics.addCount(bytesCounter, reply.fetch().sizeBytes());
+                    session.statistics.addCount("fetched_bytes", reply.fetch().sizeBytes());
+                  }
+                });
             return rows;
           },
           rows -> {
             collector.flushSets();
-            session.statistics.addCount(
-                task.isWithinCell() ? "heavy_value_bytes" : "light_value_bytes",
-                rows.getRecordCount(0) * stream.layout().getByteCount());
+            session.statistics.addCount(bytesCounter, rows.receivedBytes());
             finishTask.accept(rows);
           });
     }

@@ -3,6 +3,8 @@ package dev.keymine.engine.search.region.protocol;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
+import dev.keymine.kernel.region.OpenPairs;
+import dev.keymine.lattice.ColumnSet;
 import dev.keymine.rpc.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,23 @@ public record ValidateRows(
    *
    * @param finished by partition, whether the region is finished on its rows once the cover has
    *     {@code reports} and all acknowledged ones
+   * @param newSetCount the pairs of the region that have refuted something new, about
+   * @param fetch null unless the round had partial records
    */
-  public record Reply(SetReports reports, boolean[] finished, long workCount) {}
+  public record Reply(
+      SetReports reports,
+      boolean[] finished,
+      long workCount,
+      long newSetCount,
+      @Nullable Fetch fetch) {}
+
+  /**
+   * What a reducer has fetched of the fields that its partial records omit.
+   *
+   * @param completed whether it needed those of all records
+   * @param foreignPairCount see {@link OpenPairs}
+   * @param neededColumns those that the records of later tasks should have
+   */
+  public record Fetch(
+      long sizeBytes, boolean completed, long foreignPairCount, ColumnSet neededColumns) {}
 }

@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,9 +112,16 @@ public final class RegionRounds implements AutoCloseable {
 
   /** Runs rounds until all rows of {@code task} are searched. */
   public void searchRows(LoadedTask task) {
+    searchRows(task, _ -> {});
+  }
+
+  /** As the other overload, and passes the reply of each round to {@code listener}. */
+  public void searchRows(LoadedTask task, Consumer<ValidateRows.Reply> listener) {
     boolean[] finished = createPartitionFlags(task);
     while (!RoundResult.areAllFinished(finished)) {
-      finished = runRound(task, finished);
+      ValidateRows.Reply reply = runRound(task, finished);
+      listener.accept(reply);
+      finished = reply.finished();
       if (!RoundResult.areAllFinished(finished)) {
         repeatCount.incrementAndGet();
         collector.flushSets();
@@ -128,7 +136,7 @@ public final class RegionRounds implements AutoCloseable {
    */
   public boolean trySearchRows(LoadedTask task) {
     boolean[] finished = createPartitionFlags(task);
-    return finished.length == 0 || RoundResult.areAllFinished(runRound(task, finished));
+    return finished.length == 0 || RoundResult.areAllFinished(runRound(task, finished).finished());
   }
 
   /** No round may be running. */
@@ -149,7 +157,7 @@ public final class RegionRounds implements AutoCloseable {
         [recordCount < 2 ? 0 : Math.clamp(recordCount / partitionRowCount, 1, MAX_PARTITION_COUNT)];
   }
 
-  private boolean[] runRound(LoadedTask task, boolean[] finished) {
+  private ValidateRows.Reply runRound(LoadedTask task, boolean[] finished) {
     SetFeed feed = ActivityTrace.traceCall("acquire_feed", this::acquireFeed);
     try {
       ValidateRows request =
@@ -167,7 +175,7 @@ public final class RegionRounds implements AutoCloseable {
       session.statistics.addCount("rounds", 1);
       session.statistics.addCount(
           "capped_rounds", RoundResult.areAllFinished(reply.finished()) ? 0 : 1);
-      return reply.finished();
+      return reply;
     } catch (KeymineException e) {
       if ((e.getCode() == ErrorCode.STATE_LOST || e.getCode() == ErrorCode.MEMORY_EXHAUSTED)
           && failureCount.incrementAndGet() % MAX_FAILURE_COUNT == 0) {

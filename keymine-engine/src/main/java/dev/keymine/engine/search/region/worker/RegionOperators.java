@@ -8,8 +8,6 @@ import dev.keymine.engine.search.region.protocol.ReadSets;
 import dev.keymine.engine.search.region.protocol.SyncSets;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.shuffle.worker.LeaseKey;
-import dev.keymine.engine.shuffle.worker.ShuffleOperators;
-import dev.keymine.kernel.region.RoundResult;
 import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.rpc.RequestRouter;
 
@@ -51,21 +49,7 @@ public record RegionOperators(WorkerContext context, BaselineStore baselines) {
   }
 
   private ValidateRows.Reply validateRows(ValidateRows request) {
-    long[][] partitions =
-        ShuffleOperators.getTaskRecords(context, request.tag(), request.input().taskId())
-            .getDeduplicatedPartitions(
-                request.input(),
-                request.recordCount(),
-                request.finished().length,
-                context.getCompute(request.tag()));
     RegionReducer reducer = openReducer(context, request.tag(), request.position().feedId());
-    RoundResult result =
-        reducer.searchPartitions(request.position(), partitions, request.finished());
-    // The digests stay on this worker, so that a baseline costs a search no network traffic.
-    if (request.witnessTarget() != null && result.witnesses().size() > 0) {
-      baselines.writePages(request.witnessTarget().createRequest(result.witnesses()));
-    }
-    return new ValidateRows.Reply(
-        reducer.listReports(request.position()), result.finished(), result.workCount());
+    return new RowValidator(context, baselines, reducer, request).validateRows();
   }
 }

@@ -23,6 +23,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,11 +61,28 @@ final class RegionReducer implements JobRegistry.Resource {
     segments = new FeedSegments(context.transport(), tag, feedId, memory);
   }
 
-  /** Runs one round. {@link #listReports} then has its agree sets. */
-  RoundResult searchPartitions(FeedPosition position, long[][] partitions, boolean[] skipped) {
+  /**
+   * Runs one round. {@link #listReports} then has its agree sets.
+   *
+   * @param selectTask turns the feed's task into that of the records
+   */
+  RoundResult searchPartitions(
+      FeedPosition position,
+      UnaryOperator<RoundTask> selectTask,
+      long[][] partitions,
+      boolean[] skipped) {
     ActivityTrace.traceAction(
         "fetch_feed", () -> segments.fetchSegments(position.segmentCount(), position.sourceIds()));
-    return Futures.callWithPermits(roundPermit, 1, () -> runRound(partitions, skipped));
+    return Futures.callWithPermits(roundPermit, 1, () -> runRound(selectTask, partitions, skipped));
+  }
+
+  /** Reports agree sets that were found outside a round. Later rounds may then prune by them. */
+  void addSets(PackedSets sets) {
+    addReport(sets);
+    RegionState current = state;
+    if (current != null && !sets.blocks().isEmpty()) {
+      current.addSets(sets.unpackSets(context.getCompute(tag)));
+    }
   }
 
   SetReports syncSets(SyncSets request) {
@@ -99,10 +117,9 @@ final class RegionReducer implements JobRegistry.Resource {
     memory.close();
   }
 
-  /**
-   * After any other than a finished round, the plans may be incomplete, and the state is dropped.
-   */
-  private RoundResult runRound(long[][] partitions, boolean[] skipped) {
+  /** After any other than a finished or a partial round, the state is dropped. */
+  private RoundResult runRound(
+      UnaryOperator<RoundTask> selectTask, long[][] partitions, boolean[] skipped) {
     Compute compute = context.getCompute(tag);
     memory.release(retainedBytes);
     retainedBytes = 0;
@@ -112,12 +129,14 @@ final class RegionReducer implements JobRegistry.Resource {
           ActivityTrace.traceCall(
               "open_region",
               () -> Futures.callWithPermits(importPermit, 1, () -> openState(compute)));
+      RoundTask task = selectTask.apply(segments.getTask());
       RoundResult result =
           ActivityTrace.traceCall(
               "search_round",
               () ->
                   RegionRound.searchPartitions(
                       current,
+                      task,
                       partitions,
                       skipped,
                       context.getMemory(tag),
@@ -127,7 +146,8 @@ final class RegionReducer implements JobRegistry.Resource {
         throw new KeymineException(ErrorCode.STATE_LOST, "The feed was released during a round");
       }
       addReport(result.agreeSets());
-      keepsState = result.isFinished() && tryRetain(current.countBytes());
+      keepsState =
+          (result.isFinished() || current.isPartial(task)) && tryRetain(current.countBytes());
       return result;
     } finally {
       if (!keepsState) {
