@@ -106,6 +106,15 @@ public final class NegativeCover {
     contents = new AtomicReference<>(new Contents(list.createView(), List.of(), 0, matrix));
   }
 
+  /** Returns a cover with the present sets, which shares only the immutable runs with this one. */
+  public NegativeCover copyCover() {
+    Contents current = getContents();
+    NegativeCover copy =
+        new NegativeCover(rhs, maxListSize, new SetList(current.list.toArrays()), null);
+    copy.contents.updateAndGet(old -> old.replaceRuns(List.of(), current.runs));
+    return copy;
+  }
+
   /** Adds word-major {@code agreeSets}. More than the list can hold are taken as compacted. */
   public void addAll(long[][] agreeSets, Compute compute) {
     if (agreeSets[0].length > maxListSize) {

@@ -83,6 +83,7 @@ record EngineScenario(
             .setMinPilotBytes(chooseElement(random, 1L, 256L, defaults.minPilotBytes()))
             .setShortJobWorkPerThread(
                 batchSize == 16 ? 0 : batchSize == 3 ? 20_000 : defaults.shortJobWorkPerThread())
+            .setOverlapsBoundedPass(witnessBudget != 16)
             .setShuffleMode(mode)
             .setForcesNewRowChecks(sampleRowCount != 128)
             .setForcesPartialRecords(batchSize != 1)

@@ -9,6 +9,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
@@ -19,6 +20,7 @@ import dev.keymine.engine.join.protocol.PackValues;
 import dev.keymine.engine.rule.driver.RuleJob;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
 import dev.keymine.engine.search.level.protocol.CheckCandidates;
+import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.rpc.Routing;
@@ -34,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Injects several faults at random messages of jobs with random tables, options and thresholds. */
 @ChecksThreadLeaks
 class FaultPropertyTest {
+  private static final Duration PIVOT_DELAY = Duration.ofMillis(100);
   private static final int FAULTS_PER_JOB = 8;
   private static final int JOBS_PER_SNAPSHOT = 2;
 
@@ -89,6 +93,25 @@ class FaultPropertyTest {
       assertThat(counterNames)
           .contains("retries", "pilot_routes", "projected_routes", "heavy_routes");
     }
+  }
+
+  @Test
+  void reportsTheLowLevelsBesideThePivotsAfterSeveralRandomFaults() {
+    AtomicInteger sharedJobCount = new AtomicInteger();
+    SeedRunner.checkSeeds(
+        40,
+        root,
+        (random, directory) -> {
+          Map<String, Long> counters = new Case(random, directory).checkBackgroundPassJob();
+          if (counters
+              .keySet()
+              .containsAll(List.of("background_passes", "candidate_routes", "skipped_routes"))) {
+            sharedJobCount.incrementAndGet();
+          }
+        });
+    assertThat(sharedJobCount)
+        .as("the jobs whose low levels came from both routes and pivots")
+        .hasValueGreaterThanOrEqualTo(SeedRunner.usesDefaultSeeds() ? 5 : 0);
   }
 
   @Test
@@ -142,7 +165,7 @@ class FaultPropertyTest {
               EngineScenario.drawScenario(
                       random, chooseElement(random, SearchConfig.ShuffleMode.values()), 16)
                   .search();
-          checkJob("job-" + jobIndex, table, snapshot, options, config);
+          var _ = checkJob("job-" + jobIndex, table, snapshot, options, config);
         }
       }
     }
@@ -173,7 +196,43 @@ class FaultPropertyTest {
                 .setCheckpointInterval(Duration.ZERO)
                 .setShuffleMode(SearchConfig.ShuffleMode.WIDE)
                 .build();
-        checkJob("band", table, snapshot, options, config);
+        var _ = checkJob("band", table, snapshot, options, config);
+      }
+    }
+
+    /** Slows the pivots until the background pass has ended, and returns the job's counters. */
+    Map<String, Long> checkBackgroundPassJob() throws IOException {
+      try (cluster) {
+        int columnCount = random.nextInt(12, 16);
+        int[] valueCounts = random.ints(columnCount, 2, 40).toArray();
+        List<List<String>> rows = new ArrayList<>();
+        for (int row = random.nextInt(150, 300); row > 0; row--) {
+          int[] values = Arrays.stream(valueCounts).map(random::nextInt).toArray();
+          values[0] = values[1] / 2;
+          rows.add(Arrays.stream(values).mapToObj(Integer::toString).toList());
+        }
+        RandomTable table = new RandomTable(columnCount, rows);
+        Snapshot snapshot = createSnapshot(table);
+        cluster.network.setInterceptor(message -> {
+          if (message.request() instanceof ValidateRows
+              && cluster.getCounter("bands") > 1
+              && cluster.getCounter("background_passes") == 0) {
+            Futures.sleep(PIVOT_DELAY);
+          }
+          return interceptMessage(message);
+        });
+        SearchConfig config =
+            SearchConfig.builder()
+                .setSampleRowCount(64)
+                .setShortJobWorkPerThread(0)
+                .setMinPilotBytes(chooseElement(random, 1L, Long.MAX_VALUE))
+                .setMinHeavyRowCount(chooseElement(random, 16, 1024))
+                .setMaxWaveBytes(2048)
+                .setMaxUnpackedSetCount(chooseElement(random, 64, 1 << 19))
+                .setCheckpointInterval(Duration.ZERO)
+                .setShuffleMode(SearchConfig.ShuffleMode.WIDE)
+                .build();
+        return checkJob("background", table, snapshot, drawOptions(-1), config);
       }
     }
 
@@ -269,7 +328,7 @@ class FaultPropertyTest {
           chooseElement(random, 0, workerCount));
     }
 
-    private void checkJob(
+    private Map<String, Long> checkJob(
         String jobId, RandomTable table, Snapshot snapshot, JobOptions options, SearchConfig config)
         throws IOException {
       startFaults();
@@ -281,22 +340,35 @@ class FaultPropertyTest {
       assertThat(outcome.formatPartialReason())
           .as(description)
           .isEqualTo(options.maxLhs() < 0 ? null : "max_lhs");
+      List<Item> expected =
+          ReferenceProfiler.profileTable(table.rows(), table.listColumns(), options.nullsDistinct())
+              .stream()
+              .filter(item -> item.isKey() || !options.keysOnly())
+              .toList();
       assertThat(EngineScenario.listItems(outcome.result()))
           .as(description)
           .isEqualTo(
-              ReferenceProfiler.profileTable(
-                      table.rows(), table.listColumns(), options.nullsDistinct())
-                  .stream()
-                  .filter(item -> item.isKey() || !options.keysOnly())
-                  .filter(item -> options.maxLhs() < 0 || item.lhs().size() <= options.maxLhs())
-                  .map(Item::toString)
-                  .toList());
+              listLevels(expected, options.maxLhs() < 0 ? Integer.MAX_VALUE : options.maxLhs()));
+      for (JobOutcome interim : cluster.takeInterimOutcomes()) {
+        int level = interim.result().checkedLevel();
+        assertThat(EngineScenario.listItems(interim.result()))
+            .as("the interim result with checkedLevel=%d of %s", level, description)
+            .isEqualTo(listLevels(expected, level));
+      }
       for (LhsStatistics statistics : outcome.result().lhsStatistics()) {
         if (statistics.exact()) {
           EngineScenario.assertDistinctCount(statistics, outcome.result(), table, description);
         }
       }
       counterNames.addAll(outcome.statistics().counters().keySet());
+      return outcome.statistics().counters();
+    }
+
+    private static List<String> listLevels(List<Item> items, int maxLevel) {
+      return items.stream()
+          .filter(item -> item.lhs().size() <= maxLevel)
+          .map(Item::toString)
+          .toList();
     }
 
     /** Starts a driver with the next epoch whenever the previous one is fenced. */

@@ -39,7 +39,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -61,6 +63,7 @@ final class FaultyCluster implements AutoCloseable {
   private final Duration copyDelay;
   private final List<String> workerIds;
   private final Map<String, Worker> workers = new ConcurrentHashMap<>();
+  private final BlockingQueue<JobOutcome> interimOutcomes = new LinkedBlockingQueue<>();
   private volatile @Nullable JobProgress progress;
 
   /** The budgets of each worker. */
@@ -290,7 +293,19 @@ final class FaultyCluster implements AutoCloseable {
       public void reportProgress(JobProgress update) {
         progress = update;
       }
+
+      @Override
+      public void reportInterimResult(JobOutcome outcome) {
+        interimOutcomes.add(outcome);
+      }
     };
+  }
+
+  /** Returns the interim results since the last call. */
+  List<JobOutcome> takeInterimOutcomes() {
+    List<JobOutcome> outcomes = new ArrayList<>();
+    interimOutcomes.drainTo(outcomes);
+    return outcomes;
   }
 
   String getPhase() {

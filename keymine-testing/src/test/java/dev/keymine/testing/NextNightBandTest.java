@@ -102,7 +102,11 @@ class NextNightBandTest {
   @CsvSource({"1000, 60, 4, 4", "60000, 60, 2, 11", "1000000000, 60, 1, 1", "1000, 1, 1, 1"})
   void searchesABandOnlyIfTheMainPassIsLong(
       long shortJobWork, int newRowCount, int minLevel, int maxLevel) throws IOException {
-    SearchConfig config = SearchConfig.builder().setShortJobWorkPerThread(shortJobWork).build();
+    SearchConfig config =
+        SearchConfig.builder()
+            .setShortJobWorkPerThread(shortJobWork)
+            .setOverlapsBoundedPass(false)
+            .build();
 
     assertThat(runSecondNight(newRowCount, config, MEMORY_BYTES)).isBetween(minLevel, maxLevel);
   }
@@ -119,7 +123,7 @@ class NextNightBandTest {
   void matchesReferenceInEveryInterimResult() {
     AtomicInteger bandJobCount = new AtomicInteger();
     SeedRunner.checkSeeds(
-        20,
+        30,
         root,
         (random, directory) -> {
           RandomTable source = createTable(random, random.nextInt(9, 12), random.nextInt(100, 250));
@@ -141,6 +145,7 @@ class NextNightBandTest {
                       .setMaxWaveBytes(chooseElement(random, 1024, 1 << 30))
                       .setMinHeavyRowCount(chooseElement(random, 16, 1 << 14))
                       .setMaxUnpackedSetCount(chooseElement(random, 64, 1 << 19))
+                      .setOverlapsBoundedPass(night != 2)
                       .build();
               bandJobCount.addAndGet(runner.runJob(config, MEMORY_BYTES) > 1 ? 1 : 0);
             }

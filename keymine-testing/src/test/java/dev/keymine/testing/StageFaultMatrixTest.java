@@ -76,7 +76,10 @@ class StageFaultMatrixTest {
     SearchConfig createConfig() {
       SearchConfig.Builder builder =
           NearMissTable.createConfigBuilder(
-              SearchConfig.ShuffleMode.WIDE, this == LARGE_TABLE ? 2048 : 512);
+                  SearchConfig.ShuffleMode.WIDE, this == LARGE_TABLE ? 2048 : 512)
+              // The pivots of these tables would end before a background pass has sent its
+              // requests.
+              .setOverlapsBoundedPass(false);
       return switch (this) {
         case LARGE_TABLE ->
             builder

@@ -26,7 +26,7 @@ public final class JobDriver {
             config,
             listener,
             context.config(),
-            context.getCompute(specification.tag()));
+            context.getUrgentCompute(specification.tag()));
     ClusterSession session = new ClusterSession(context, job, kind.waitsForShards());
     boolean hasResult = false;
     try {

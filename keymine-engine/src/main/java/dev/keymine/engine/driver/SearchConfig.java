@@ -23,6 +23,9 @@ import java.util.function.LongSupplier;
  * @param minPilotBytes a shuffle of this size tries a small wave first
  * @param shortJobWorkPerThread a search of more work for each thread also searches bounded passes
  *     of low levels
+ * @param overlapsBoundedPass whether the bounded pass of a large table may run beside the main
+ *     pass. Without that it always precedes the pivots, which costs more in all; only tests turn it
+ *     off (journal/background-pass.md)
  * @param maxUnpackedSetCount a cover with more agree sets packs them, and workers compact them
  * @param maxIndexedSetCount a cover with more agree sets is enumerated without an index, as is one
  *     whose index does not fit the pool
@@ -50,6 +53,7 @@ public record SearchConfig(
     RoundLimits validation,
     Duration checkpointInterval,
     long shortJobWorkPerThread,
+    boolean overlapsBoundedPass,
     int maxUnpackedSetCount,
     long maxIndexedSetCount,
     Duration stragglerMargin,
@@ -115,7 +119,7 @@ public record SearchConfig(
     private RoundLimits validation = RoundLimits.DEFAULT;
     private Duration checkpointInterval = Duration.ofSeconds(1);
     private long shortJobWorkPerThread = 1_000_000_000L;
-
+    private boolean overlapsBoundedPass = true;
     private int maxUnpackedSetCount = 1 << 19;
     private long maxIndexedSetCount = 1 << 30;
     private Duration stragglerMargin = Duration.ofSeconds(3);
@@ -207,6 +211,11 @@ public record SearchConfig(
       return this;
     }
 
+    public Builder setOverlapsBoundedPass(boolean overlapsBoundedPass) {
+      this.overlapsBoundedPass = overlapsBoundedPass;
+      return this;
+    }
+
     public Builder setMaxUnpackedSetCount(int maxUnpackedSetCount) {
       this.maxUnpackedSetCount = maxUnpackedSetCount;
       return this;
@@ -260,6 +269,7 @@ public record SearchConfig(
           validation,
           checkpointInterval,
           shortJobWorkPerThread,
+          overlapsBoundedPass,
           maxUnpackedSetCount,
           maxIndexedSetCount,
           stragglerMargin,

@@ -109,7 +109,7 @@ final class LoadedCover implements JobRegistry.Resource {
   }
 
   EnumerateRegion.Reply enumerateRegion(EnumerateRegion request) {
-    Compute compute = context.getCompute(request.tag());
+    Compute compute = context.getUrgentCompute(request.tag());
     long sharedWork =
         Math.max(
             SHARED_WORK_PER_THREAD * compute.getThreadCount(),

@@ -36,6 +36,16 @@ public record WorkerContext(
     return computePool.getShare(tag.getAccountName(), tag.getWeight(), tag.isGuaranteed());
   }
 
+  /**
+   * As {@link #getCompute}, for the driver and for work that its serial steps wait for. That would
+   * otherwise take turns with each of the job's other tasks on this worker.
+   */
+  public Compute getUrgentCompute(JobTag tag) {
+    jobs.admitJob(tag);
+    return computePool.getShare(
+        "urgent:" + tag.getAccountName(), tag.getWeight(), tag.isGuaranteed());
+  }
+
   /** Returns the job's share of the memory pool. A preempted job sees {@code STATE_LOST}. */
   public Memory getMemory(JobTag tag) {
     return memory.getShare(

@@ -64,7 +64,7 @@ final class InterimEnumeration implements AutoCloseable {
       if (state.canUnpackCover()) {
         interim.executor.execute(() -> interim.enumerateLowLevels(DELAY));
       }
-      return StoredLevels.enumerateItems(session, state, output);
+      return StoredLevels.enumerateItems(session, state.space, state.cover, output);
     } catch (KeymineException e) {
       if (e.getCode() == ErrorCode.MEMORY_EXHAUSTED || e.getCode() == ErrorCode.DISK_FULL) {
         interim.enumerateLowLevels(Duration.ZERO);
@@ -81,7 +81,10 @@ final class InterimEnumeration implements AutoCloseable {
               <= MAX_ITEM_COUNT) {
         levels =
             StoredLevels.enumerateItems(
-                session, state, new EnumerationOutput(session, levels.level() + 1));
+                session,
+                state.space,
+                state.cover,
+                new EnumerationOutput(session, levels.level() + 1));
         listener.accept(levels);
       }
     } catch (KeymineException e) {

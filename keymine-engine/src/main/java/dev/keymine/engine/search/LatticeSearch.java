@@ -63,7 +63,7 @@ final class LatticeSearch implements AutoCloseable {
   private @Nullable SearchState seedState;
 
   private @Nullable SearchState state;
-  private @Nullable StoredLevels results;
+  private volatile @Nullable StoredLevels results;
   private @Nullable RowSample lastSample;
 
   /** The full sample, if the job needs a ranking, which must not depend on {@link #memoryBytes}. */
@@ -287,33 +287,45 @@ final class LatticeSearch implements AutoCloseable {
     }
     SearchPlanner planner =
         SearchPlanner.create(session, session.workers, searchState, targetLevel);
-
-    while (!hasReachedTarget()) {
-      if (getCheckedLevel() > 1) {
-        // The interim result of a bounded pass has the rules.
-        rules.awaitRules();
-      }
-      reportInterimResult();
-      int nextLevel = getCheckedLevel() + 1;
-      SearchPlanner.Pass pass =
-          allLevelsTooLarge || singleLevelsOnly
-              ? planner.planBoundedPass(
-                  nextLevel, "all levels do not fit the " + (allLevelsTooLarge ? "memory" : "time"))
-              : planner.planPass(getCheckedLevel(), work);
-      if (timeout == null || pass.level() == planner.getLevelBound(nextLevel)) {
-        searchPass(pass, regions);
-      } else {
-        runWithinTimeout(pass, regions, timeout, costs);
-      }
-      if (searchState.finished.level() >= pass.level()) {
-        storeLevels(pass.level());
+    try (BackgroundPass background =
+        new BackgroundPass(
+            session, searchState, sample, shuffler, memoryBytes, this::adoptInterimLevels)) {
+      while (!hasReachedTarget()) {
+        if (getCheckedLevel() > 1) {
+          // The interim result of a bounded pass has the rules.
+          rules.awaitRules();
+        }
+        reportInterimResult();
+        int nextLevel = getCheckedLevel() + 1;
+        SearchPlanner.Pass pass =
+            allLevelsTooLarge || singleLevelsOnly
+                ? planner.planBoundedPass(
+                    nextLevel,
+                    "all levels do not fit the " + (allLevelsTooLarge ? "memory" : "time"))
+                : planner.planPass(getCheckedLevel(), work, background.isUsable());
+        if (timeout == null || pass.level() == planner.getLevelBound(nextLevel)) {
+          searchPass(pass, regions, background);
+        } else {
+          runWithinTimeout(pass, regions, background, timeout, costs);
+        }
+        boolean isFinished = searchState.finished.level() >= pass.level();
+        if (isFinished || background.hasFailed()) {
+          background.stopPass();
+        }
+        if (isFinished) {
+          storeLevels(pass.level());
+        }
       }
     }
   }
 
   /** Runs a pass, but leaves the last of the time to single levels if it would end too late. */
   private void runWithinTimeout(
-      SearchPlanner.Pass pass, RegionSearch regions, TimeoutPolicy timeout, CostModel costs) {
+      SearchPlanner.Pass pass,
+      RegionSearch regions,
+      BackgroundPass background,
+      TimeoutPolicy timeout,
+      CostModel costs) {
     remainingBoundedPassSeconds =
         pass.level() == targetLevel && mainProgress != null
             ? mainProgress.estimateRemainingSeconds()
@@ -321,10 +333,13 @@ final class LatticeSearch implements AutoCloseable {
     // A bounded pass by list has no pivots, and so never has an estimate.
     int pivotCount = pass.level() == PairRegion.UNLIMITED ? costs.countPivots() : 0;
     LongSupplier deadline = timeout.createDeadline(() -> remainingBoundedPassSeconds, pivotCount);
-    if (!Deadlines.runUntilDeadline(deadline, () -> searchPass(pass, regions))) {
-      singleLevelsOnly = !timeout.fitsRemainingTime(remainingBoundedPassSeconds);
-      if (!singleLevelsOnly) {
-        searchPass(pass, regions);
+    if (!Deadlines.runUntilDeadline(deadline, () -> searchPass(pass, regions, background))) {
+      if (timeout.fitsRemainingTime(remainingBoundedPassSeconds)) {
+        searchPass(pass, regions, background);
+      } else {
+        background.stopPass();
+        // An unfinished background pass is repeated alone, which costs less than its single levels.
+        singleLevelsOnly = getCheckedLevel() >= pass.backgroundLevel();
       }
     }
   }
@@ -341,7 +356,12 @@ final class LatticeSearch implements AutoCloseable {
     return nanoClock.getAsLong() - startNanos;
   }
 
-  private void reportInterimResult() {
+  private void adoptInterimLevels(StoredLevels levels) {
+    results = levels;
+    reportInterimResult();
+  }
+
+  private synchronized void reportInterimResult() {
     if (getCheckedLevel() <= reportedLevel) {
       return;
     }
@@ -352,7 +372,8 @@ final class LatticeSearch implements AutoCloseable {
     session.log.logDetail(() -> "reported level=" + reportedLevel);
   }
 
-  private void searchPass(SearchPlanner.Pass pass, RegionSearch regions) {
+  private void searchPass(
+      SearchPlanner.Pass pass, RegionSearch regions, BackgroundPass background) {
     SearchState searchState = Objects.requireNonNull(state);
     int level = pass.level();
     session.statistics.addCount("bands", 1);
@@ -370,15 +391,19 @@ final class LatticeSearch implements AutoCloseable {
             ? mainProgress
             : new PassProgress(nanoClock, session.rowCount, this::reportProgress);
     mainProgress = level == targetLevel ? progress : mainProgress;
-    progress.startPass(searchState, pass);
+    progress.startPass(
+        searchState, pass, () -> pass.backgroundLevel() > 0 && background.hasFailed());
+    if (pass.backgroundLevel() > 0) {
+      background.startPass(pass.backgroundLevel());
+    }
     BooleanSupplier searchPivots =
         () -> regions.searchPivots(() -> searchState.getOpenRegion(level), progress);
     if (searchState.finished.level() >= level
-        || searchCandidates(level, regions)
+        || searchCandidates(level)
         || ((stallGuard == null || level != targetLevel)
             ? searchPivots.getAsBoolean()
             : stallGuard.runPass(progress, searchPivots))) {
-      searchState.finished = searchState.finished.addLevel(level);
+      searchState.updateFinished(finished -> finished.addLevel(level));
     }
     work =
         level == targetLevel
@@ -389,14 +414,14 @@ final class LatticeSearch implements AutoCloseable {
   }
 
   /** Returns whether a list of candidates has finished the levels up to {@code level}. */
-  private boolean searchCandidates(int level, RegionSearch regions) {
+  private boolean searchCandidates(int level) {
     return level != PairRegion.UNLIMITED
         && new LevelBoundedSearch(
                 session,
                 Objects.requireNonNull(state),
+                /* mainState= */ null,
                 Objects.requireNonNull(lastSample),
                 shuffler,
-                regions.getFingerprintValidator(),
                 level)
             .searchLevels();
   }
@@ -431,10 +456,7 @@ final class LatticeSearch implements AutoCloseable {
                     searchState,
                     Objects.requireNonNull(results),
                     output,
-                    lowLevels -> {
-                      results = lowLevels;
-                      reportInterimResult();
-                    }));
+                    this::adoptInterimLevels));
     reportProgress(new PassProgress(nanoClock, session.rowCount, this::reportProgress));
   }
 

@@ -7,6 +7,7 @@ import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.ColumnSet;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,8 @@ final class PassProgress implements RegionScheduler.Listener {
   @GuardedBy("this")
   private int pivotCount;
 
-  private record Run(SearchState state, SearchPlanner.Pass pass, long initialWork) {}
+  private record Run(
+      SearchState state, SearchPlanner.Pass pass, long initialWork, BooleanSupplier mustEnd) {}
 
   /** {@code listener} is called by one thread at a time. */
   PassProgress(LongSupplier nanoClock, long rowCount, Consumer<PassProgress> listener) {
@@ -74,9 +76,11 @@ final class PassProgress implements RegionScheduler.Listener {
     this.listener = listener;
   }
 
-  /** Starts the pass, or continues it after a bounded pass. */
-  synchronized void startPass(SearchState state, SearchPlanner.Pass pass) {
-    run = new Run(state, pass, state.getWork());
+  /**
+   * Starts the pass, or continues it after a bounded pass. It starts no pivot once {@code mustEnd}.
+   */
+  synchronized void startPass(SearchState state, SearchPlanner.Pass pass, BooleanSupplier mustEnd) {
+    run = new Run(state, pass, state.getWork(), mustEnd);
     lastNanos = nanoClock.getAsLong();
     lastPivotNanos = lastNanos;
   }
@@ -113,13 +117,14 @@ final class PassProgress implements RegionScheduler.Listener {
 
   @Override
   public boolean acceptsNewPivot() {
-    return getWork() <= Objects.requireNonNull(run).pass.workLimit();
+    Run current = Objects.requireNonNull(run);
+    return getWork() <= current.pass.workLimit() && !current.mustEnd.getAsBoolean();
   }
 
   @Override
   public synchronized void reportPivot(ColumnSet pivot) {
     Run current = Objects.requireNonNull(run);
-    current.state.finished = current.state.finished.addPivots(current.pass.level(), pivot);
+    current.state.updateFinished(finished -> finished.addPivots(current.pass.level(), pivot));
     lastPivotNanos = nanoClock.getAsLong();
   }
 

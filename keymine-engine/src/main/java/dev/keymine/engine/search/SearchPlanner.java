@@ -4,6 +4,7 @@ import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.search.region.driver.RegionSearch;
 import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.kernel.region.PairRegion;
 
 /**
  * Chooses each pass of the search from counted work, never from the clock.
@@ -51,8 +52,9 @@ record SearchPlanner(
    * A search of the levels up to {@code level}.
    *
    * @param workLimit no pivot is started after this much work
+   * @param backgroundLevel that of the {@link BackgroundPass} beside this pass, or 0
    */
-  record Pass(int level, double workLimit, String reason) {}
+  record Pass(int level, double workLimit, int backgroundLevel, String reason) {}
 
   /** The work so far of the main pass, of all bounded passes, and of the last bounded pass. */
   record Work(
@@ -103,22 +105,27 @@ record SearchPlanner(
   }
 
   /** Returns the pass that follows when the levels up to {@code checkedLevel} are whole. */
-  Pass planPass(int checkedLevel, Work work) {
+  Pass planPass(int checkedLevel, Work work, boolean allowsBackgroundPass) {
     double shuffleWork = (double) RegionSearch.WORK_PER_SHUFFLED_ROW * rowCount;
     return shuffleWork * columnCount > largeTableWork
-        ? planForLargeTable(checkedLevel, work)
+        ? planForLargeTable(checkedLevel, work, allowsBackgroundPass)
         : planForSmallTable(checkedLevel, work);
   }
 
   /** Each bounded pass repeats many shuffles, so there is only one. */
-  private Pass planForLargeTable(int checkedLevel, Work work) {
+  private Pass planForLargeTable(int checkedLevel, Work work, boolean allowsBackgroundPass) {
     int level = chooseLevelBound();
-    if (checkedLevel < level && level < targetLevel) {
-      return work.main < boundedPassDelayWork
-          ? planMainPass(boundedPassDelayWork - work.main)
-          : planBoundedPass(level, "the table is large, so the low levels go first");
+    if (checkedLevel >= level || level >= targetLevel) {
+      return planMainPass(Double.POSITIVE_INFINITY);
     }
-    return planMainPass(Double.POSITIVE_INFINITY);
+    if (work.main < boundedPassDelayWork) {
+      return planMainPass(boundedPassDelayWork - work.main);
+    }
+    String reason = "the table is large, so the low levels go first";
+    // A pass with a level limit lists its candidates, and finishes no pivot meanwhile.
+    return allowsBackgroundPass && targetLevel == PairRegion.UNLIMITED && level < columnCount
+        ? new Pass(targetLevel, Double.POSITIVE_INFINITY, level, reason)
+        : planBoundedPass(level, reason);
   }
 
   private Pass planForSmallTable(int checkedLevel, Work work) {
@@ -141,11 +148,11 @@ record SearchPlanner(
   }
 
   private Pass planMainPass(double workLimit) {
-    return new Pass(targetLevel, workLimit, "the candidates are too many for single checks");
+    return new Pass(targetLevel, workLimit, 0, "the candidates are too many for single checks");
   }
 
   Pass planBoundedPass(int level, String reason) {
-    return new Pass(getLevelBound(level), Double.POSITIVE_INFINITY, reason);
+    return new Pass(getLevelBound(level), Double.POSITIVE_INFINITY, 0, reason);
   }
 
   /**

@@ -4,12 +4,14 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.result.EnumerationOutput;
 import dev.keymine.engine.result.ResultBuilder;
 import dev.keymine.engine.search.ranking.LhsRanker;
+import dev.keymine.engine.search.state.SearchSpace;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.ItemCounter;
 import dev.keymine.lattice.ItemCounts;
+import dev.keymine.lattice.NegativeCover;
 import dev.keymine.report.model.EncodedItems;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,30 +37,26 @@ record StoredLevels(
     List<ItemBlock> blocks = items.isEmpty() ? List.of() : List.of(block);
     ItemCounter counter = new ItemCounter(state.space.classes(), session.options.keysOnly());
     return new StoredLevels(
-        1, blocks, blocks, countImplicitItems(session, state).add(counter.countItems(block)));
+        1, blocks, blocks, countImplicitItems(session, state.space).add(counter.countItems(block)));
   }
 
   /**
    * Enumerates the items from the cover, which must be complete up to the level of {@code output}.
    */
   static StoredLevels enumerateItems(
-      ClusterSession session, SearchState state, EnumerationOutput output) {
+      ClusterSession session, SearchSpace space, NegativeCover cover, EnumerationOutput output) {
     EncodedItems items =
         ResultBuilder.buildItems(
-            session,
-            state.cover,
-            state.space.classes(),
-            output,
-            session.config.maxRegionItemCount());
+            session, cover, space.classes(), output, session.config.maxRegionItemCount());
     return new StoredLevels(
         output.getMaxLevel(),
         items,
         items.listLowestLevels(LhsRanker.MAX_COMPARED_COUNT),
-        countImplicitItems(session, state).add(items.countItems()));
+        countImplicitItems(session, space).add(items.countItems()));
   }
 
-  private static ItemCounts countImplicitItems(ClusterSession session, SearchState state) {
-    return new ItemCounter(state.space.classes(), session.options.keysOnly())
-        .countImplicitItems(state.space.constantColumns().length);
+  private static ItemCounts countImplicitItems(ClusterSession session, SearchSpace space) {
+    return new ItemCounter(space.classes(), session.options.keysOnly())
+        .countImplicitItems(space.constantColumns().length);
   }
 }

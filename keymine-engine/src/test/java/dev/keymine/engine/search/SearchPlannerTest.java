@@ -19,8 +19,8 @@ class SearchPlannerTest {
     SearchPlanner planner = new SearchPlanner(1000, 50, PairRegion.UNLIMITED, 1e10, 1e10, 0);
     SearchPlanner.Work work = SearchPlanner.Work.NONE.addMain(1e11).addBoundedPass(0);
 
-    assertThat(planner.planPass(3, work).level()).isEqualTo(4);
-    assertThat(planner.planPass(4, work).level()).isEqualTo(PairRegion.UNLIMITED);
-    assertThat(planner.planPass(4, work.addMain(1e11)).level()).isEqualTo(5);
+    assertThat(planner.planPass(3, work, true).level()).isEqualTo(4);
+    assertThat(planner.planPass(4, work, true).level()).isEqualTo(PairRegion.UNLIMITED);
+    assertThat(planner.planPass(4, work.addMain(1e11), true).level()).isEqualTo(5);
   }
 }

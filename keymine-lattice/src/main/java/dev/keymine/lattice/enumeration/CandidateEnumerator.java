@@ -67,13 +67,14 @@ public final class CandidateEnumerator {
   private CandidateEnumerator(NegativeCover cover, Region region, long limit, Compute compute) {
     this.wordCount = cover.getRhs().words().length;
     this.maxSize = region.maxSize();
-    long coverBytes = (long) cover.getMatrix(compute).getSets()[0].length * wordCount * Long.BYTES;
+    int setCount = cover.getMatrix(compute).getSets()[0].length;
+    long coverBytes = (long) setCount * wordCount * Long.BYTES;
     this.freeForkBytes =
         new AtomicLong(
             Math.clamp(FORK_COVER_COPY_COUNT * coverBytes, MIN_FORK_BYTES, MAX_FORK_BYTES));
     this.limit = Math.max(limit, MIN_TRUNCATION_COUNT);
     this.tasks =
-        (cover.getSets().size() <= MAX_SMALL_COVER_SIZE ? new CallerFirstCompute(compute) : compute)
+        (setCount <= MAX_SMALL_COVER_SIZE ? new CallerFirstCompute(compute) : compute)
             .createGroup();
   }
 

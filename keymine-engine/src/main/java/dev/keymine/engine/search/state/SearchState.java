@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,21 +99,58 @@ public final class SearchState {
 
   /** Until the columns are {@code reduced}, even a search for keys needs every right-hand side. */
   public SearchState(ClusterSession session, SearchSpace space, boolean reduced, long memoryBytes) {
+    this(
+        session,
+        space,
+        reduced,
+        memoryBytes,
+        computeTargetLevel(session),
+        new NegativeCover(
+            reduced && session.options.keysOnly()
+                ? space.getEmptySet().with(ItemBlock.KEY_BIT)
+                : space.getUniverse(),
+            session.config.maxUnpackedSetCount()));
+  }
+
+  private SearchState(
+      ClusterSession session,
+      SearchSpace space,
+      boolean reduced,
+      long memoryBytes,
+      int targetLevel,
+      NegativeCover cover) {
     this.session = session;
     this.space = space;
     this.reduced = reduced;
     this.memoryBytes = memoryBytes;
-    targetLevel = computeTargetLevel(session);
+    this.targetLevel = targetLevel;
+    this.cover = cover;
     universe = space.getUniverse();
     verifiedItems = new ClosureIndex(universe, List.of());
     implications = new ImplicationCollector(space);
     maxListSize = session.config.maxUnpackedSetCount();
-    cover =
-        new NegativeCover(
-            reduced && session.options.keysOnly() ? getKeySet() : universe, maxListSize);
     budget = new CoverBudget(session, memoryBytes);
     compactor = new CoverCompactor(session, cover, budget);
     reader = new CoverReader(session, cover, compactor);
+  }
+
+  /**
+   * Returns an independent state with the present sets and items, for a search up to {@code level}.
+   */
+  public SearchState forkState(int level, long forkMemoryBytes) {
+    SearchState fork =
+        new SearchState(session, space, reduced, forkMemoryBytes, level, cover.copyCover());
+    fork.witnessSink = witnessSink;
+    fork.pairScope = pairScope;
+    fork.finished = finished;
+    getVerifiedItems().forEach(fork::addVerified);
+    fork.restoreDecided(decidedItems);
+    return fork;
+  }
+
+  /** Changes {@link #finished} while other threads may do so too. */
+  public synchronized void updateFinished(UnaryOperator<FinishedRegions> update) {
+    finished = update.apply(finished);
   }
 
   /** Returns the deepest level that the job asks for, or {@link PairRegion#UNLIMITED}. */

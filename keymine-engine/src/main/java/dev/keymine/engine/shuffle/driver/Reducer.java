@@ -66,8 +66,10 @@ final class Reducer {
     return nowNanos - lastFailureNanos < delayNanos;
   }
 
-  boolean hasFreeSlot() {
-    return taskCount < Math.max(MIN_TASK_COUNT, capacity.threadCount() / THREADS_PER_TASK);
+  /** An urgent task does not wait for the end of a long one. */
+  boolean hasFreeSlot(boolean isUrgent) {
+    return taskCount - (isUrgent ? 1 : 0)
+        < Math.max(MIN_TASK_COUNT, capacity.threadCount() / THREADS_PER_TASK);
   }
 
   /** Returns whether a task of {@code bytes} fits beside the running ones. One always may run. */

@@ -5,6 +5,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.WorkerCapacity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,9 +14,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Hands the tasks of a job's concurrent stages to its workers, the oldest stage first, and limits
- * the stages whose outputs the holders keep. Its lock also guards each {@link Reducer} and {@link
- * StagePass}.
+ * Hands the tasks of a job's concurrent stages to its workers, the urgent and then the oldest stage
+ * first, and limits the stages whose outputs the holders keep. Its lock also guards each {@link
+ * Reducer} and {@link StagePass}.
  */
 final class ReducerPool {
   /** Even if they do not fit the memory, one stage is packed while another one is read. */
@@ -45,12 +46,16 @@ final class ReducerPool {
   private double openShare;
 
   /** Waits until the holders can keep outputs that take {@code share} of their memory for those. */
-  synchronized void admitStage(double share) {
+  synchronized void admitStage(double share, boolean isUrgent) {
     if (share < MIN_LIMITED_SHARE) {
       return;
     }
     Object ticket = new Object();
-    waitingStages.addLast(ticket);
+    if (isUrgent) {
+      waitingStages.addFirst(ticket);
+    } else {
+      waitingStages.addLast(ticket);
+    }
     notifyAll();
     try {
       while (!waitingStages.getFirst().equals(ticket)
@@ -80,6 +85,7 @@ final class ReducerPool {
 
   synchronized void addPass(StagePass<?> pass) {
     passes.add(pass);
+    passes.sort(Comparator.comparing(other -> !other.isUrgent()));
   }
 
   synchronized void removePass(StagePass<?> pass) {
@@ -99,7 +105,10 @@ final class ReducerPool {
     // The next stage's slow start must be over when the running ones end.
     int activeCount = 0;
     for (StagePass<?> pass : passes) {
-      if (pass.hasWaitingTasks() && activeCount++ < WARM_STAGE_COUNT && pass.isWarmingUp()) {
+      if (!pass.isUrgent()
+          && pass.hasWaitingTasks()
+          && activeCount++ < WARM_STAGE_COUNT
+          && pass.isWarmingUp()) {
         pass.startTasks(heldReducers);
       }
     }

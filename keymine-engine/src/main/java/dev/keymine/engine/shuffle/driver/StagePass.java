@@ -177,7 +177,7 @@ final class StagePass<R> {
           chooser.chooseReducer(
               tasks.cutNextTask(0).bytes(),
               candidate ->
-                  candidate.hasFreeSlot()
+                  candidate.hasFreeSlot(isUrgent())
                       && attemptCounts.getOrDefault(candidate, 0) < MAX_TASKS_PER_REDUCER
                       && !heldReducers.contains(candidate));
       if (reducer == null) {
@@ -191,6 +191,10 @@ final class StagePass<R> {
         return;
       }
     }
+  }
+
+  boolean isUrgent() {
+    return stage.sizing.plan().isUrgent();
   }
 
   boolean hasWaitingTasks() {

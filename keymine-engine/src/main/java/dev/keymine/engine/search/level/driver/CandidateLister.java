@@ -34,6 +34,9 @@ final class CandidateLister {
   private static final int MIN_LIMIT = 1 << 18;
   private static final int CANDIDATES_PER_ROW = 2;
 
+  /** The extensions of more undecided items cost more to list than the whole lattice. */
+  private static final int MAX_REGION_COUNT = 512;
+
   private static final int SLICE_SIZE = 1024;
 
   /** The cover is compacted first if this fraction of it is new. */
@@ -78,8 +81,11 @@ final class CandidateLister {
     }
   }
 
-  /** Returns the candidates that extend an undecided item, or null if they are too many. */
-  @Nullable List<Item> listCandidates() {
+  /**
+   * Returns the candidates within {@code columns} that extend an undecided item, or null if they
+   * are too many.
+   */
+  @Nullable List<Item> listCandidates(ColumnSet columns) {
     List<Item> open = new ArrayList<>();
     if (undecidedRhs.isEmpty()) {
       return open;
@@ -104,15 +110,22 @@ final class CandidateLister {
       listedVersion = state.cover.getVersion();
       candidatesByPart.clear();
     }
-    List<Region> parts =
-        new Region(empty, state.getOpenRegion(level).allowed(), level).splitRegion();
     AtomicLong freeCount = new AtomicLong(limit);
     Futures.mapConcurrently(
-            parts.subList(1, parts.size()).reversed(),
-            job.compute.getThreadCount(),
-            part -> listPart(part, freeCount))
+            listParts(columns), job.compute.getThreadCount(), part -> listPart(part, freeCount))
         .forEach(open::addAll);
-    return freeCount.get() < 0 ? null : open;
+    return freeCount.get() < 0 ? null : open.stream().distinct().toList();
+  }
+
+  /** Returns regions that have all extensions of the undecided items, and may overlap. */
+  private List<Region> listParts(ColumnSet columns) {
+    List<ColumnSet> lhsList = new ArrayList<>(undecidedRhs.keySet());
+    lhsList.removeIf(lhs -> empty.equals(undecidedRhs.get(lhs)) || !columns.containsAll(lhs));
+    if (lhsList.size() <= MAX_REGION_COUNT && !lhsList.contains(empty)) {
+      return lhsList.stream().map(lhs -> new Region(lhs, columns.minus(lhs), level)).toList();
+    }
+    List<Region> parts = new Region(empty, columns, level).splitRegion();
+    return parts.subList(1, parts.size()).reversed();
   }
 
   /** Makes {@code freeCount} negative if the candidates of {@code part} exceed it. */

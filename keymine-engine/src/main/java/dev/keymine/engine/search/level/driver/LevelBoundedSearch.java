@@ -12,10 +12,9 @@ import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.lattice.Item;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,35 +39,46 @@ public final class LevelBoundedSearch {
   private final NearRuleFinder rules;
   private final CandidateLister lister;
   private final RoutePlanner planner;
+  private final RoutePacer pacer;
   private final RouteSearch search;
 
   /** The open candidates, or null if they are too many. */
   private @Nullable List<Item> candidates;
 
+  /**
+   * Creates a search that extends {@code state}.
+   *
+   * @param mainState that of a main pass that runs meanwhile, of which {@code state} is a fork. The
+   *     levels are then complete only in the union of both covers.
+   */
   public LevelBoundedSearch(
       ClusterSession session,
       SearchState state,
+      @Nullable SearchState mainState,
       RowSample sample,
       Shuffler shuffler,
-      FingerprintValidator validator,
       int level) {
     this.session = session;
     this.state = state;
     this.sample = sample;
     this.shuffler = shuffler;
-
     this.level = level;
+    StreamFactory streams = new StreamFactory(session, session.table, state.space);
+    FingerprintValidator validator =
+        new FingerprintValidator(session, state, sample, shuffler, streams);
+    pacer = new RoutePacer(state, mainState, level, session.rowCount);
     agreeSets = new AgreeSetBuffer(state);
     narrow = new NarrowRoutes(session, state, validator);
     rules = new NearRuleFinder(session, session.table, session.stages, state, validator);
     lister = new CandidateLister(session, session.workers, state, level);
-    planner =
-        new RoutePlanner(
+    planner = new RoutePlanner(state, sample, streams, session.rowCount);
+    search =
+        new RouteSearch(
+            session,
             state,
-            sample,
-            new StreamFactory(session, session.table, state.space),
-            session.rowCount);
-    search = createSearch(shuffler);
+            level,
+            new RouteShuffler(session, session.table, state, sample, shuffler),
+            agreeSets);
   }
 
   /**
@@ -86,13 +96,10 @@ public final class LevelBoundedSearch {
     }
     for (double share : PILOT_SHARES) {
       if (hasCandidates() && share * session.rowCount >= 2) {
-        var _ =
-            runOnSlots(
-                planner.splitRoute(createRoot()),
-                (slot, route) -> {
-                  slot.runPilot(route, share);
-                  return route;
-                });
+        runSteps(
+            planner.splitRoute(createRoot()).stream()
+                .<Runnable>map(route -> () -> search.runPilot(route, share))
+                .toList());
         listCandidates();
         decideNearRules();
       }
@@ -117,7 +124,7 @@ public final class LevelBoundedSearch {
     agreeSets.flushSets();
     shuffler.saveProgress();
     long startNanos = System.nanoTime();
-    List<Item> listed = lister.listCandidates();
+    List<Item> listed = lister.listCandidates(pacer.getOpenColumns());
     candidates = listed;
     session.log.logDetail(() ->
         "listed candidates=%d sets=%d list_ms=%d"
@@ -144,8 +151,11 @@ public final class LevelBoundedSearch {
     double rowCount = (double) session.rowCount;
     double tableBytes = rowCount * rows.getWideBytes(route);
     double fittingShare = shuffler.getWaveCapacityBytes() / tableBytes;
+    // Beside a main pass, most candidates are left to its pivots.
     boolean hasAllRows =
-        fittingShare >= 1 && shuffler.chooseReducerCount(rowCount, tableBytes) == 1;
+        !pacer.isPaced()
+            && fittingShare >= 1
+            && shuffler.chooseReducerCount(rowCount, tableBytes) == 1;
 
     if (!hasAllRows) {
       double share = Math.min(fittingShare / 2, SAMPLE_ROW_COUNT / rowCount);
@@ -190,56 +200,65 @@ public final class LevelBoundedSearch {
   private List<Item> decideCandidates(boolean relaxes) {
     RouteProgress progress =
         new RouteProgress(state, level, agreeSets, session.config.checkpointInterval());
-    List<Route> unrouted = List.of(createRoot());
-    session.statistics.countCandidates(unrouted.getFirst().candidates().size());
-    while (!unrouted.isEmpty()) {
-      List<Function<RouteSearch, RouteSearch.Remainder>> steps = new ArrayList<>();
-
-      for (Route whole : unrouted) {
-        for (Route route : planner.splitRoute(whole)) {
-          // Senders merge the rows of a narrow check, so it alone copes with a heavy LHS.
-          boolean spreads = !route.columns().equals(whole.columns());
-          if (narrow.replaceRoute(
-              route, spreads ? search.estimateBytes(route) : Double.POSITIVE_INFINITY)) {
-            progress.addUndecided(route.candidates());
-          } else {
-            progress.addRoute(route);
-            steps.add(slot -> {
-              RouteSearch.Remainder remainder = slot.decideRoute(route, relaxes, spreads);
-              progress.finishRoute(route, remainder);
-              return remainder;
-            });
-          }
-        }
-      }
-      unrouted = new ArrayList<>();
-      for (RouteSearch.Remainder remainder : runOnSlots(steps, (slot, step) -> step.apply(slot))) {
-        if (remainder.heavyRows() != null) {
-          progress.removeRoute(remainder.heavyRows());
-          session.statistics.addCount("heavy_routes", 1);
-          unrouted.add(
-              MinorityRowSearch.reduceRoute(
-                  session, session.table, session.stages, state, remainder.heavyRows()));
-        }
-      }
-    }
+    Route root = createRoot();
+    session.statistics.countCandidates(root.candidates().size());
+    List<Runnable> steps = planSteps(root, relaxes, progress);
+    // No other step changes the items of the state, as the checks do.
+    steps.addFirst(narrow::runQueuedChecks);
+    runSteps(steps);
     narrow.runQueuedChecks();
     return progress.listUndecided();
   }
 
-  private <T, R> List<R> runOnSlots(List<T> inputs, BiFunction<RouteSearch, T, R> step) {
-    return ShuffleSlots.mapConcurrently(
-        inputs,
-        shuffler.countConcurrentShuffles(),
-        input -> step.apply(createSearch(shuffler), input));
+  /** Returns a step for each route of {@code whole} that narrow checks do not replace. */
+  private List<Runnable> planSteps(Route whole, boolean relaxes, RouteProgress progress) {
+    List<Route> routes = new ArrayList<>(planner.splitRoute(whole));
+    if (pacer.isPaced()) {
+      routes.sort(Comparator.comparingInt(route -> route.columns().findHighestBit()));
+    }
+    List<Runnable> steps = new ArrayList<>();
+    for (Route route : routes) {
+      // Senders merge the rows of a narrow check, so it alone copes with a heavy LHS.
+      boolean spreads = !route.columns().equals(whole.columns());
+      if (narrow.replaceRoute(
+          route, spreads ? search.estimateBytes(route) : Double.POSITIVE_INFINITY)) {
+        progress.addUndecided(route.candidates());
+      } else {
+        progress.addRoute(route);
+        steps.add(() -> decideRoute(route, relaxes, spreads, progress));
+      }
+    }
+    return steps;
   }
 
-  private RouteSearch createSearch(Shuffler slot) {
-    return new RouteSearch(
-        session,
-        state,
-        level,
-        new RouteShuffler(session, session.table, state, sample, slot),
-        agreeSets);
+  private void decideRoute(Route route, boolean relaxes, boolean spreads, RouteProgress progress) {
+    Route open = pacer.awaitTurn(route);
+    if (open.candidates().isEmpty()) {
+      session.statistics.addCount("skipped_routes", 1);
+      progress.removeRoute(route);
+      return;
+    }
+    RouteSearch.Remainder remainder = search.decideRoute(open, relaxes, spreads);
+    progress.finishRoute(route, remainder);
+    Route heavyRows = remainder.heavyRows();
+    if (heavyRows != null) {
+      session.statistics.addCount("heavy_routes", 1);
+      Route rest =
+          MinorityRowSearch.reduceRoute(session, session.table, session.stages, state, heavyRows);
+      List<Runnable> steps = planSteps(rest, relaxes, progress);
+      progress.removeRoute(heavyRows);
+      runSteps(steps);
+    }
+  }
+
+  private void runSteps(List<Runnable> steps) {
+    var _ =
+        ShuffleSlots.mapConcurrently(
+            steps,
+            shuffler.countConcurrentShuffles(),
+            step -> {
+              step.run();
+              return step;
+            });
   }
 }

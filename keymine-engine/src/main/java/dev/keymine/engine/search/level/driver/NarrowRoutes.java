@@ -8,8 +8,10 @@ import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.Item;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 
-/** Replaces routes by narrow checks. Not thread-safe. */
+/** Replaces routes by narrow checks. Thread-safe, but only one thread may run checks. */
 final class NarrowRoutes {
   /** A check costs as much as this many bytes of a route, with the round that it may add. */
   private static final int CHECK_BYTES = 5;
@@ -18,10 +20,10 @@ final class NarrowRoutes {
   private final SearchState state;
   private final FingerprintValidator validator;
 
-  private final List<Check> checks = new ArrayList<>();
+  private final BlockingQueue<Check> checks = new LinkedBlockingQueue<>();
 
   /** Cleared if hash collisions keep the checks from deciding anything. */
-  private boolean productive = true;
+  private volatile boolean productive = true;
 
   NarrowRoutes(JobContext job, SearchState state, FingerprintValidator validator) {
     this.job = job;
@@ -48,7 +50,10 @@ final class NarrowRoutes {
   }
 
   void runQueuedChecks() {
-    productive &= checks.isEmpty() || validator.runChecks(List.copyOf(checks));
-    checks.clear();
+    List<Check> batch = new ArrayList<>();
+    checks.drainTo(batch);
+    if (!batch.isEmpty() && !validator.runChecks(batch)) {
+      productive = false;
+    }
   }
 }

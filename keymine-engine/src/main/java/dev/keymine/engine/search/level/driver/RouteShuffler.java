@@ -201,11 +201,12 @@ final class RouteShuffler {
     double recordBytes = layout.getPlannedBytes();
     state.addWork((long) (RegionSearch.WORK_PER_SHUFFLED_ROW * rowCount));
     return new ShufflePlan(
-        plans,
-        Arrays.stream(rowCounts).map(count -> count * recordBytes).toArray(),
-        route.columns().isEmpty()
-            ? 1
-            : shuffler.chooseReducerCount(rowCount, rowCount * recordBytes));
+            plans,
+            Arrays.stream(rowCounts).map(count -> count * recordBytes).toArray(),
+            route.columns().isEmpty()
+                ? 1
+                : shuffler.chooseReducerCount(rowCount, rowCount * recordBytes))
+        .markUrgent();
   }
 
   double getWideBytes(Route route) {

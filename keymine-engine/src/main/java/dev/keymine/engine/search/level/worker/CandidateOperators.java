@@ -23,7 +23,7 @@ public final class CandidateOperators {
   }
 
   private CandidateResult checkCandidates(CheckCandidates request) {
-    Compute compute = context.getCompute(request.tag());
+    Compute compute = context.getUrgentCompute(request.tag());
     int partitionCount =
         request.task().route().isEmpty()
             ? 1

@@ -97,7 +97,7 @@ public final class MinorityRowOperators {
     try (MemoryAccount memory = new MemoryAccount(context.getMemory(tag))) {
       MinorityRowComparer comparer = new MinorityRowComparer(request, memory);
       long rowCount = scanGroups(request.groups(), _ -> {}, comparer::compareRows);
-      return comparer.createReply(rowCount, context.getCompute(tag));
+      return comparer.createReply(rowCount, context.getUrgentCompute(tag));
     }
   }
 
@@ -107,7 +107,7 @@ public final class MinorityRowOperators {
         shuffles.listChunks(groups.tag(), groups.encodingId(), groups.shardIndexes());
     LongIndex index = new LongIndex(groups.lhsValues());
     context
-        .getCompute(groups.tag())
+        .getUrgentCompute(groups.tag())
         .runAll(
             chunks.size(),
             chunk -> {

@@ -1,0 +1,133 @@
+package dev.keymine.engine.search;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.result.EnumerationOutput;
+import dev.keymine.engine.search.level.driver.LevelBoundedSearch;
+import dev.keymine.engine.search.state.ResultTooLargeException;
+import dev.keymine.engine.search.state.SearchState;
+import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.engine.shuffle.driver.Shuffler;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bounded pass of a large table, on a thread beside the main pass. The pivots use the workers
+ * during its serial steps, and each finished pivot spares it the candidates of that region.
+ *
+ * <p>It searches a fork of the state, whose cover stays small enough to list candidates from. The
+ * main cover gets the fork's sets at the end. For one thread, except {@link #hasFailed}.
+ */
+final class BackgroundPass implements AutoCloseable {
+  /** The fork gets this fraction of the driver's memory, of which the first pivots need little. */
+  private static final int MEMORY_DIVISOR = 2;
+
+  private final ClusterSession session;
+  private final SearchState state;
+  private final RowSample sample;
+  private final Shuffler shuffler;
+  private final long memoryBytes;
+  private final Consumer<StoredLevels> listener;
+  private @Nullable Thread thread;
+
+  /** Whether the pass has ended without its levels. */
+  private volatile boolean failed;
+
+  private volatile boolean stopping;
+  private volatile @Nullable Throwable failure;
+
+  /** {@code listener} gets the finished levels, on the thread of the pass. */
+  BackgroundPass(
+      ClusterSession session,
+      SearchState state,
+      RowSample sample,
+      Shuffler shuffler,
+      long memoryBytes,
+      Consumer<StoredLevels> listener) {
+    this.session = session;
+    this.state = state;
+    this.sample = sample;
+    this.shuffler = shuffler;
+    this.memoryBytes = memoryBytes;
+    this.listener = listener;
+  }
+
+  /** Returns false if a bounded pass must run alone, with all the memory. */
+  boolean isUsable() {
+    return thread == null
+        ? session.config.overlapsBoundedPass()
+            && shuffler.countConcurrentShuffles() > 1
+            && state.canUnpackCover()
+        : !failed;
+  }
+
+  boolean hasFailed() {
+    return failed;
+  }
+
+  /** Starts the search up to {@code level}, unless it has been started before. */
+  void startPass(int level) {
+    if (thread == null) {
+      session.statistics.addCount("bands", 1);
+      SearchState fork = state.forkState(level, memoryBytes / MEMORY_DIVISOR);
+      LevelBoundedSearch search =
+          new LevelBoundedSearch(session, fork, state, sample, shuffler, level);
+      thread = Thread.startVirtualThread(() -> runPass(search, fork, level));
+    }
+  }
+
+  /** Waits until the interrupted pass has ended, and throws any failure that ends the job. */
+  void stopPass() {
+    stopping = true;
+    Thread running = thread;
+    if (running != null) {
+      running.interrupt();
+      Futures.joinUninterruptibly(running);
+    }
+    stopping = false;
+    Throwable thrown = failure;
+    failure = null;
+    switch (thrown) {
+      case RuntimeException exception -> throw exception;
+      case Error error -> throw error;
+      case null, default -> {}
+    }
+  }
+
+  @Override
+  public void close() {
+    stopPass();
+  }
+
+  private void runPass(LevelBoundedSearch search, SearchState fork, int level) {
+    boolean finished = false;
+    try {
+      if (search.searchLevels()) {
+        storeLevels(fork, level);
+        finished = true;
+      }
+    } catch (ResultTooLargeException e) {
+      session.log.logDetail(() -> "the background pass exceeds its memory");
+    } catch (RuntimeException | Error e) {
+      ErrorCode code = KeymineException.from(e).getCode();
+      session.log.logDetail(() -> "the background pass ends with " + code);
+      boolean isStopped = stopping && code == ErrorCode.CANCELLED;
+      failure = isStopped || code == ErrorCode.MEMORY_EXHAUSTED ? null : e;
+    } finally {
+      failed = !finished;
+    }
+  }
+
+  private void storeLevels(SearchState fork, int level) {
+    fork.cover.packList(session.compute);
+    state.addPackedSets(fork.cover.getContents().getPackedSets(), /* compacted= */ false);
+    state.updateFinished(finished -> finished.addLevel(level));
+    StoredLevels levels =
+        StoredLevels.enumerateItems(
+            session, state.space, state.cover.copyCover(), new EnumerationOutput(session, level));
+    session.statistics.addCount("background_passes", 1);
+    listener.accept(levels);
+  }
+}
