@@ -139,6 +139,11 @@ final class ProjectedShardReader implements ShardReader {
   }
 
   @Override
+  public void expectChecksum(String checksum) {
+    fileReader.expectChecksum(checksum);
+  }
+
+  @Override
   public long getSizeBytes() {
     return fileReader.getSizeBytes();
   }

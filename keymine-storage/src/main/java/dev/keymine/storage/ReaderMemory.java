@@ -104,6 +104,11 @@ final class ReaderMemory implements AutoCloseable {
     }
 
     @Override
+    public void expectChecksum(String checksum) {
+      reader.expectChecksum(checksum);
+    }
+
+    @Override
     public long getSizeBytes() {
       return reader.getSizeBytes();
     }

@@ -4,15 +4,15 @@ import dev.keymine.api.JobType;
 import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.parquet.StoredForm;
 import dev.keymine.storage.spi.DataType;
-import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,17 +23,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored rows of a {@link JobType#VIOLATIONS} job: a magic number that includes the format
- * version, the {@link Header}, and the rows by group. Integers are big-endian. A value is its
- * length in bytes, or -1 for NULL, and then its {@link RawValues raw form}. Version 1 has only
- * text, and its header only the first three counts and the column names. Version 2 lacks the
- * traits' {@code storedForms}, the {@code selectedRowCount} and the {@code structFields}. A listing
- * with a {@link RemovalTarget} has version 4, in which that follows the header.
+ * version, the {@link Header}, and the rows by group, each with the components of a {@link Row}.
+ * Integers are big-endian. A value is its length in bytes, or -1 for NULL, and then its {@link
+ * RawValues raw form}. Version 1 has only text, and its header only the first three counts and the
+ * column names. Version 2 lacks the traits' {@code storedForms}, the {@code selectedRowCount} and
+ * the {@code structFields}. A listing with a {@link RemovalTarget} has version 4, in which that
+ * follows the header.
  */
 public final class ViolationFile {
   private static final int VERSION_1_MAGIC = 0x4b4d5631;
   private static final int VERSION_2_MAGIC = 0x4b4d5632;
   private static final int MAGIC = 0x4b4d5633;
   private static final int REMOVAL_MAGIC = 0x4b4d5634;
+  private static final int BUFFER_BYTES = 1 << 16;
 
   /** The first columns of the listing of a contract: the rules that a row breaks, and may break. */
   public static final List<String> RULE_COLUMNS = List.of("_rules", "_undecided_rules");
@@ -42,6 +44,11 @@ public final class ViolationFile {
   private final Header header;
   private final List<DataType> types;
   private final @Nullable RemovalTarget removalTarget;
+
+  // The bytes that are read and not returned yet. Blocks share the array, so it is never reused.
+  private byte[] buffer = {};
+  private int bufferStart;
+  private int bufferEnd;
 
   /**
    * The counts and the columns.
@@ -105,7 +112,7 @@ public final class ViolationFile {
         new DataInputStream(
             new UnsynchronizedBufferedInputStream.Builder()
                 .setInputStream(source)
-                .setBufferSize(1 << 16)
+                .setBufferSize(BUFFER_BYTES)
                 .get());
     int storedMagic = input.readInt();
     int magic = storedMagic == REMOVAL_MAGIC ? MAGIC : storedMagic;
@@ -160,12 +167,29 @@ public final class ViolationFile {
 
   /** Reads the next of the header's {@code rowCount} rows. */
   public Row readRow() throws IOException {
-    return new Row(
-        input.readLong(),
-        readString(),
-        input.readLong(),
-        input.readBoolean(),
-        readValues(input, types.size()));
+    return readBlock(BUFFER_BYTES, 1).decodeRow(0);
+  }
+
+  /** Reads the next rows: at least one, and otherwise up to about {@code blockBytes}. */
+  public ViolationBlock readBlock(int blockBytes, long maxRowCount) throws IOException {
+    while (true) {
+      ViolationBlock block =
+          ViolationBlock.findRows(buffer, bufferStart, bufferEnd, types.size(), maxRowCount);
+      if (block.getRowCount() > 0) {
+        bufferStart += block.getSizeBytes();
+        return block;
+      }
+      int partialBytes = bufferEnd - bufferStart;
+      buffer =
+          Arrays.copyOfRange(
+              buffer, bufferStart, bufferStart + Math.max(blockBytes, 2 * partialBytes));
+      bufferStart = 0;
+      bufferEnd =
+          partialBytes + input.readNBytes(buffer, partialBytes, buffer.length - partialBytes);
+      if (bufferEnd == partialBytes) {
+        throw new EOFException("The listing ends before its last row");
+      }
+    }
   }
 
   /** Returns raw values as users read them; NULL is null. */
@@ -212,16 +236,6 @@ public final class ViolationFile {
     }
   }
 
-  /** Writes the start of a {@link Row}. The result of {@link #encodeValues} must follow. */
-  public static void startRow(
-      long group, String shard, long row, boolean keep, DataOutputStream output)
-      throws IOException {
-    output.writeLong(group);
-    writeString(shard, output);
-    output.writeLong(row);
-    output.writeBoolean(keep);
-  }
-
   public static byte[] encodeValues(List<byte @Nullable []> values) {
     int sizeBytes = 0;
     for (byte[] value : values) {
@@ -239,22 +253,17 @@ public final class ViolationFile {
   }
 
   /** Reverses {@link #encodeValues}. */
-  public static List<byte @Nullable []> decodeValues(byte[] encoded, int valueCount) {
-    try {
-      return readValues(new DataInputStream(new ByteArrayInputStream(encoded)), valueCount);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  public static List<byte @Nullable []> decodeValues(byte[] data, int start, int valueCount) {
+    return readValues(ByteBuffer.wrap(data).position(start), valueCount);
   }
 
-  private static List<byte @Nullable []> readValues(DataInputStream source, int valueCount)
-      throws IOException {
+  static List<byte @Nullable []> readValues(ByteBuffer source, int valueCount) {
     List<byte @Nullable []> values = new ArrayList<>(valueCount);
     while (values.size() < valueCount) {
-      int length = source.readInt();
+      int length = source.getInt();
       byte[] value = length < 0 ? null : new byte[length];
       if (value != null) {
-        source.readFully(value);
+        source.get(value);
       }
       values.add(value);
     }
@@ -300,8 +309,9 @@ public final class ViolationFile {
   }
 
   private String readString() throws IOException {
-    return new String(
-        Objects.requireNonNull(readValues(input, 1).getFirst()), StandardCharsets.UTF_8);
+    byte[] bytes = new byte[input.readInt()];
+    input.readFully(bytes);
+    return new String(bytes, StandardCharsets.UTF_8);
   }
 
   private List<String> readStrings() throws IOException {

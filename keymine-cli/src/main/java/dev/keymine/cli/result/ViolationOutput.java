@@ -13,6 +13,7 @@ import dev.keymine.report.format.Phrases;
 import dev.keymine.report.model.Names;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -53,6 +54,35 @@ public final class ViolationOutput {
     if (file != null && isParquet(file)) {
       ViolationParquet.preloadClasses();
     }
+    // Only a file that is replaced atomically can be written before the listing is known to be
+    // whole.
+    printCounts(
+        file != null && !isSql(file) && OutputFile.isReplacedAtomically(file)
+            ? ContentPipe.transferContent(source, listing -> convertListing(listing, file))
+            : convertStoredListing(source, file, environment),
+        environment);
+  }
+
+  private static ViolationFile.Header convertListing(InputStream listing, Path file)
+      throws IOException {
+    ViolationFile rows = new ViolationFile(listing);
+    OutputFile.writeFile(
+        file,
+        output -> {
+          if (isParquet(file)) {
+            ViolationParquet.writeRows(rows, RowSubset.ALL, ParquetRows.ROW_GROUP_BYTES, output);
+          } else {
+            ViolationCsv.writeRows(rows, RowSubset.ALL, output);
+          }
+          // Waits until the source has succeeded.
+          listing.transferTo(OutputStream.nullOutputStream());
+        });
+    return rows.getHeader();
+  }
+
+  private static ViolationFile.Header convertStoredListing(
+      OutputFile.ContentWriter source, @Nullable Path file, ProcessEnvironment environment)
+      throws IOException {
     // The file is private to the user, and is deleted even if the process is killed.
     try (FileChannel listing =
         FileChannel.open(
@@ -61,48 +91,47 @@ public final class ViolationOutput {
             StandardOpenOption.WRITE,
             StandardOpenOption.DELETE_ON_CLOSE)) {
       source.writeContent(Channels.newOutputStream(listing));
-      ViolationFile rows = new ViolationFile(Channels.newInputStream(listing.position(0)));
+      InputStream input = Channels.newInputStream(listing.position(0));
+      if (file != null && !isSql(file)) {
+        return convertListing(input, file);
+      }
+      ViolationFile rows = new ViolationFile(input);
       if (file == null) {
         ViolationCsv.writeRows(rows, RowSubset.ALL, environment.standardOutput());
-      } else if (isSql(file)) {
-        writeStatements(rows, listing, file, environment);
-      } else if (isParquet(file)) {
-        OutputFile.writeFile(
-            file,
-            output ->
-                ViolationParquet.writeRows(
-                    rows, RowSubset.ALL, ParquetRows.ROW_GROUP_BYTES, output));
       } else {
-        OutputFile.writeFile(file, output -> ViolationCsv.writeRows(rows, RowSubset.ALL, output));
+        writeStatements(rows, listing, file, environment);
       }
-      ViolationFile.Header header = rows.getHeader();
-      if (!header.omittedColumns().isEmpty()) {
-        environment.printMessage(
-            "Lists, maps and variants are omitted: " + Names.formatNames(header.omittedColumns()));
-      }
-      ViolationCsv.findRenamedColumns(header.columns())
-          .forEach((name, outputName) ->
-              environment.printMessage(
-                  "The table's column %s is listed as %s".formatted(name, outputName)));
-      if (Objects.equals(header.selectedRowCount(), 0L)) {
-        environment.printMessage(
-            "No row was checked: the rule's condition selects no row, or the table is empty");
-        return;
-      }
-      environment.printMessage(
-          (Collections.indexOfSubList(header.columns(), ViolationFile.RULE_COLUMNS) == 0
-                  ? "%s in %s; rows to blame: %s"
-                  : "%s in %s; removing %s makes the rule hold")
-              .formatted(
-                  (header.unlistedRowCount() == 0
-                          ? ""
-                          : "The first " + Phrases.formatCount(header.rowCount()) + " of ")
-                      + Phrases.formatCount(
-                          header.rowCount() + header.unlistedRowCount(), "row", "rows"),
-                  Phrases.formatCount(
-                      header.violatingGroupCount(), "violating group", "violating groups"),
-                  Phrases.formatCount(header.removalRowCount())));
+      return rows.getHeader();
     }
+  }
+
+  private static void printCounts(ViolationFile.Header header, ProcessEnvironment environment) {
+    if (!header.omittedColumns().isEmpty()) {
+      environment.printMessage(
+          "Lists, maps and variants are omitted: " + Names.formatNames(header.omittedColumns()));
+    }
+    ViolationCsv.findRenamedColumns(header.columns())
+        .forEach((name, outputName) ->
+            environment.printMessage(
+                "The table's column %s is listed as %s".formatted(name, outputName)));
+    if (Objects.equals(header.selectedRowCount(), 0L)) {
+      environment.printMessage(
+          "No row was checked: the rule's condition selects no row, or the table is empty");
+      return;
+    }
+    environment.printMessage(
+        (Collections.indexOfSubList(header.columns(), ViolationFile.RULE_COLUMNS) == 0
+                ? "%s in %s; rows to blame: %s"
+                : "%s in %s; removing %s makes the rule hold")
+            .formatted(
+                (header.unlistedRowCount() == 0
+                        ? ""
+                        : "The first " + Phrases.formatCount(header.rowCount()) + " of ")
+                    + Phrases.formatCount(
+                        header.rowCount() + header.unlistedRowCount(), "row", "rows"),
+                Phrases.formatCount(
+                    header.violatingGroupCount(), "violating group", "violating groups"),
+                Phrases.formatCount(header.removalRowCount())));
   }
 
   private static void writeStatements(

@@ -3,18 +3,19 @@ package dev.keymine.client.format;
 import dev.keymine.api.result.ViolationFile;
 import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.parquet.StoredForm;
+import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.DataType;
+import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.JulianFields;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.LongFunction;
-import org.apache.parquet.io.api.Binary;
+import java.util.function.UnaryOperator;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -24,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * How the values of one {@link DataType} are written to Parquet.
  *
- * @param converter maps a raw value to one that {@link ParquetChunk} accepts
+ * @param converter maps a raw value to one that {@link PageEncoder} accepts, or null if it is one
  */
 record ParquetColumn(
-    Types.PrimitiveBuilder<PrimitiveType> type, Function<byte[], Object> converter) {
+    Types.PrimitiveBuilder<PrimitiveType> type, @Nullable UnaryOperator<byte[]> converter) {
   private static final int MILLISECOND_SCALE = 3;
   private static final int MICROSECOND_SCALE = 6;
   private static final int MAX_INTEGER_PRECISION = 9;
@@ -39,13 +40,12 @@ record ParquetColumn(
     return switch (type.kind()) {
       case NESTED, MIXED ->
           throw new IllegalArgumentException("Values of type " + type + " are not listed");
-      case BOOLEAN -> ofNumber(PrimitiveTypeName.BOOLEAN, null, value -> value != 0);
+      case BOOLEAN -> ofPrimitive(PrimitiveTypeName.BOOLEAN, null);
       case INT64 -> ofIntegerWidth(traits.integerWidth(), forms);
       case DURATION -> ofLong(null);
       case UINT64 -> ofLong(LogicalTypeAnnotation.intType(Long.SIZE, false));
-      case FLOAT ->
-          ofNumber(PrimitiveTypeName.FLOAT, null, bits -> Float.intBitsToFloat((int) bits));
-      case DOUBLE -> ofNumber(PrimitiveTypeName.DOUBLE, null, Double::longBitsToDouble);
+      case FLOAT -> ofPrimitive(PrimitiveTypeName.FLOAT, null);
+      case DOUBLE -> ofPrimitive(PrimitiveTypeName.DOUBLE, null);
       // DuckDB misreads a decimal of over 38 digits.
       case DECIMAL ->
           type.equals(DataType.WIDE_INTEGER) ? ofFormattedText(type, traits) : ofDecimal(type);
@@ -63,26 +63,40 @@ record ParquetColumn(
           ofWideTimestamp(type.kind() == DataType.Kind.WIDE_TIMESTAMP_UTC, forms);
       // Readers of Parquet refuse a string that is not UTF-8.
       case NULL, TEXT ->
-          new ParquetColumn(
-              Types.optional(PrimitiveTypeName.BINARY)
-                  .as(traits.hasMalformedText() ? null : getTextAnnotation(forms)),
-              Binary::fromConstantByteArray);
-      case BINARY ->
-          new ParquetColumn(
-              Types.optional(PrimitiveTypeName.BINARY), Binary::fromConstantByteArray);
+          ofPrimitive(
+              PrimitiveTypeName.BINARY,
+              traits.hasMalformedText() ? null : getTextAnnotation(forms));
+      case BINARY -> ofPrimitive(PrimitiveTypeName.BINARY, null);
       case UUID ->
-          new ParquetColumn(
-              createFixedType(UUID_BYTES, LogicalTypeAnnotation.uuidType()),
-              Binary::fromConstantByteArray);
+          new ParquetColumn(createFixedType(UUID_BYTES, LogicalTypeAnnotation.uuidType()), null);
       // The writer would label an interval with the logical type of a column of NULLs.
       case INTERVAL -> ofFormattedText(type, traits);
     };
   }
 
+  /** Returns raw {@code values} in the form that {@link PageEncoder} accepts. */
+  ColumnValues.Bytes convertValues(ColumnValues.Bytes values) {
+    if (converter == null) {
+      return values;
+    }
+    ByteArrayOutputStream data = new ByteArrayOutputStream();
+    int[] starts = new int[values.lengths().length];
+    int[] lengths = values.lengths().clone();
+    for (int i = 0; i < lengths.length; i++) {
+      byte[] value = RawValues.copyValue(values, i);
+      if (value != null) {
+        starts[i] = data.size();
+        data.writeBytes(converter.apply(value));
+        lengths[i] = data.size() - starts[i];
+      }
+    }
+    return new ColumnValues.Bytes(data.toByteArray(), starts, lengths);
+  }
+
   private static ParquetColumn ofFormattedText(DataType type, ViolationFile.Traits traits) {
     return new ParquetColumn(
         ofType(DataType.TEXT, traits).type,
-        value -> Binary.fromString(RawValues.formatValue(type, value)));
+        value -> RawValues.formatValue(type, value).getBytes(StandardCharsets.UTF_8));
   }
 
   /** {@code signedWidth} is twice the width of an unsigned integer. */
@@ -124,8 +138,10 @@ record ParquetColumn(
                         : LogicalTypeAnnotation.TimeUnit.MICROS)),
         value -> {
           ByteBuffer fields = ByteBuffer.wrap(value);
-          return unit.convert(fields.getLong(), TimeUnit.SECONDS)
-              + unit.convert(fields.getInt(), TimeUnit.NANOSECONDS);
+          long time =
+              unit.convert(fields.getLong(), TimeUnit.SECONDS)
+                  + unit.convert(fields.getInt(), TimeUnit.NANOSECONDS);
+          return ByteBuffer.allocate(Long.BYTES).putLong(time).array();
         });
   }
 
@@ -142,25 +158,21 @@ record ParquetColumn(
           byte[] extended = new byte[length];
           Arrays.fill(extended, (byte) (value[0] >> 7));
           System.arraycopy(value, 0, extended, length - value.length, value.length);
-          return Binary.fromConstantByteArray(extended);
+          return extended;
         });
   }
 
   private static ParquetColumn ofLong(@Nullable LogicalTypeAnnotation annotation) {
-    return ofNumber(PrimitiveTypeName.INT64, annotation, value -> value);
+    return ofPrimitive(PrimitiveTypeName.INT64, annotation);
   }
 
   private static ParquetColumn ofInteger(LogicalTypeAnnotation annotation) {
-    return ofNumber(PrimitiveTypeName.INT32, annotation, value -> (int) value);
+    return ofPrimitive(PrimitiveTypeName.INT32, annotation);
   }
 
-  private static ParquetColumn ofNumber(
-      PrimitiveTypeName name,
-      @Nullable LogicalTypeAnnotation annotation,
-      LongFunction<Object> converter) {
-    return new ParquetColumn(
-        Types.optional(name).as(annotation),
-        value -> converter.apply(ByteBuffer.wrap(value).getLong()));
+  private static ParquetColumn ofPrimitive(
+      PrimitiveTypeName name, @Nullable LogicalTypeAnnotation annotation) {
+    return new ParquetColumn(Types.optional(name).as(annotation), null);
   }
 
   private static Types.PrimitiveBuilder<PrimitiveType> createFixedType(
@@ -177,15 +189,14 @@ record ParquetColumn(
   }
 
   /** No other type has both the range and the precision. */
-  private static Binary convertToInt96(byte[] value) {
+  private static byte[] convertToInt96(byte[] value) {
     ByteBuffer fields = ByteBuffer.wrap(value);
     LocalDateTime time =
         LocalDateTime.ofEpochSecond(fields.getLong(), fields.getInt(), ZoneOffset.UTC);
-    return Binary.fromConstantByteArray(
-        ByteBuffer.allocate(INT96_BYTES)
-            .order(ByteOrder.LITTLE_ENDIAN)
-            .putLong(time.toLocalTime().toNanoOfDay())
-            .putInt(Math.toIntExact(time.getLong(JulianFields.JULIAN_DAY)))
-            .array());
+    return ByteBuffer.allocate(INT96_BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putLong(time.toLocalTime().toNanoOfDay())
+        .putInt(Math.toIntExact(time.getLong(JulianFields.JULIAN_DAY)))
+        .array();
   }
 }

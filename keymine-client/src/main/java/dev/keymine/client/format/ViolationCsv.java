@@ -1,11 +1,10 @@
 package dev.keymine.client.format;
 
+import dev.keymine.api.result.ViolationBlock;
 import dev.keymine.api.result.ViolationFile;
-import java.io.BufferedWriter;
+import dev.keymine.storage.spi.DataType;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -58,30 +57,31 @@ public final class ViolationCsv {
   /** Writes the header and {@code rows}, and flushes {@code output} without closing it. */
   public static void writeRows(ViolationFile file, RowSubset rows, OutputStream output)
       throws IOException {
-    Writer writer =
-        new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8), 1 << 16);
-    writer.write(
+    output.write(
         listColumns(file.getHeader().columns()).stream()
             .map(name -> name.matches("\\w+") ? name : formatValue(name))
-            .collect(Collectors.joining(",", "", "\n")));
-    rows.copyRows(
+            .collect(Collectors.joining(",", "", "\n"))
+            .getBytes(StandardCharsets.UTF_8));
+    rows.convertBlocks(
         file,
-        row -> {
-          StringBuilder line =
-              new StringBuilder()
-                  .append(row.group())
-                  .append(',')
-                  .append(formatValue(row.shard()))
-                  .append(',')
-                  .append(row.row())
-                  .append(',')
-                  .append(row.keep());
-          for (String value : ViolationFile.formatValues(file.getTypes(), row.values())) {
-            line.append(',').append(formatValue(value));
-          }
-          writer.append(line.append('\n'));
-        });
-    writer.flush();
+        RowSubset.SMALL_BLOCK_BYTES,
+        block -> formatRows(block, file.getTypes()),
+        output::write);
+    output.flush();
+  }
+
+  private static byte[] formatRows(ViolationBlock block, List<DataType> types) {
+    StringBuilder lines = new StringBuilder(block.getSizeBytes());
+    for (int i = 0; i < block.getRowCount(); i++) {
+      ViolationFile.Row row = block.decodeRow(i);
+      lines.append(row.group()).append(',').append(formatValue(row.shard())).append(',');
+      lines.append(row.row()).append(',').append(row.keep());
+      for (String value : ViolationFile.formatValues(types, row.values())) {
+        lines.append(',').append(formatValue(value));
+      }
+      lines.append('\n');
+    }
+    return lines.toString().getBytes(StandardCharsets.UTF_8);
   }
 
   private static boolean isFormula(String value) {

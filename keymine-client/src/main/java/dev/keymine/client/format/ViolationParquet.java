@@ -1,6 +1,8 @@
 package dev.keymine.client.format;
 
+import dev.keymine.api.result.ViolationBlock;
 import dev.keymine.api.result.ViolationFile;
+import dev.keymine.storage.spi.ColumnValues;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -8,47 +10,45 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.hadoop.ParquetFileWriter;
-import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
-import org.jspecify.annotations.Nullable;
 
 /** The rows of a {@link ViolationFile} as Parquet, in the types of the table. */
 public final class ViolationParquet {
-  /** Rows of this heap size are collected, and then written with one task for each column. */
-  private static final long MAX_BATCH_BYTES = 1 << 20;
+  /** A block of rows becomes one page of each column. The blocks in memory fit a row group. */
+  private static final int BLOCKS_PER_ROW_GROUP = 8 * RowSubset.MAX_THREAD_COUNT;
 
-  private static final int VALUE_OVERHEAD_BYTES = 32;
-
-  private final List<Field> fields;
+  private final MessageType schema;
   private final long rowGroupBytes;
   private final ParquetFileWriter writer;
-  private final List<ViolationFile.Row> batch = new ArrayList<>();
-  private long batchBytes;
-  private List<ParquetChunk> chunks = List.of();
-  private long groupRowCount;
 
-  private record Field(Type type, Function<ViolationFile.Row, @Nullable Object> getValue) {}
+  /** The pages of the current row group, by block and then by column. */
+  private final List<List<ParquetPage>> blocks = new ArrayList<>();
 
-  private ViolationParquet(List<Field> fields, long rowGroupBytes, OutputStream output)
+  private long bufferedBytes;
+
+  private ViolationParquet(List<PrimitiveType> types, long rowGroupBytes, OutputStream output)
       throws IOException {
-    this.fields = fields;
+    schema = new MessageType("row", List.<Type>copyOf(types));
     this.rowGroupBytes = rowGroupBytes;
     writer =
         new ParquetFileWriter(
             new ParquetRows.StreamFile(output),
-            new MessageType("row", fields.stream().map(Field::type).toList()),
+            schema,
             ParquetFileWriter.Mode.CREATE,
             rowGroupBytes,
             /* maxPaddingSize= */ 0,
             null,
-            ParquetChunk.PROPERTIES);
+            ParquetProperties.builder().build());
     writer.start();
   }
 
@@ -56,8 +56,24 @@ public final class ViolationParquet {
   public static void writeRows(
       ViolationFile file, RowSubset rows, long rowGroupBytes, OutputStream output)
       throws IOException {
-    ViolationParquet parquet = new ViolationParquet(listFields(file), rowGroupBytes, output);
-    rows.copyRows(file, parquet::addRow);
+    List<ParquetColumn> columns = listColumns(file);
+    Iterator<String> names = ViolationCsv.listColumns(file.getHeader().columns()).iterator();
+    List<PrimitiveType> types =
+        columns.stream().map(column -> column.type().named(names.next())).toList();
+    ViolationParquet parquet = new ViolationParquet(types, rowGroupBytes, output);
+    rows.convertBlocks(
+        file,
+        Math.max(RowSubset.SMALL_BLOCK_BYTES, (int) (rowGroupBytes / BLOCKS_PER_ROW_GROUP)),
+        block -> {
+          List<ParquetPage> pages = new ArrayList<>();
+          try (PageEncoder encoder = new PageEncoder()) {
+            block.forEachColumn((values, i) ->
+                pages.add(
+                    encoder.encodeValues(types.get(i), columns.get(i).convertValues(values))));
+          }
+          return pages;
+        },
+        parquet::addPages);
     parquet.finishFile();
   }
 
@@ -68,97 +84,63 @@ public final class ViolationParquet {
         .name("parquet-preload")
         .start(
             new FutureTask<>(() -> {
-              Field field =
-                  new Field(
-                      Types.optional(PrimitiveTypeName.INT64).named("row"), ViolationFile.Row::row);
+              PrimitiveType type = Types.optional(PrimitiveTypeName.INT64).named("row");
               ViolationParquet parquet =
                   new ViolationParquet(
-                      List.of(field), MAX_BATCH_BYTES, OutputStream.nullOutputStream());
-              parquet.addRow(new ViolationFile.Row(1, "", 1, true, List.of()));
+                      List.of(type), ParquetRows.ROW_GROUP_BYTES, OutputStream.nullOutputStream());
+              ColumnValues.Bytes nulls =
+                  new ColumnValues.Bytes(new byte[0], new int[1], new int[] {-1});
+              try (PageEncoder encoder = new PageEncoder()) {
+                parquet.addPages(List.of(encoder.encodeValues(type, nulls)));
+              }
               parquet.finishFile();
               return parquet;
             }));
   }
 
+  /** Returns the columns of {@link ViolationBlock#forEachColumn}. */
+  private static List<ParquetColumn> listColumns(ViolationFile file) {
+    List<ParquetColumn> columns = new ArrayList<>();
+    Stream.of(
+            Types.required(PrimitiveTypeName.INT64),
+            Types.required(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType()),
+            Types.required(PrimitiveTypeName.INT64),
+            Types.required(PrimitiveTypeName.BOOLEAN))
+        .forEach(type -> columns.add(new ParquetColumn(type, null)));
+    for (int i = 0; i < file.getTypes().size(); i++) {
+      columns.add(ParquetColumn.ofType(file.getTypes().get(i), file.getHeader().traits().get(i)));
+    }
+    return columns;
+  }
+
+  private void addPages(List<ParquetPage> pages) throws IOException {
+    blocks.add(pages);
+    bufferedBytes += pages.stream().mapToLong(page -> page.compressed().length).sum();
+    if (bufferedBytes >= rowGroupBytes) {
+      writeRowGroup();
+    }
+  }
+
   private void finishFile() throws IOException {
-    writeBatch();
-    writeRowGroup();
+    if (!blocks.isEmpty()) {
+      writeRowGroup();
+    }
     writer.end(Map.of());
   }
 
-  private static List<Field> listFields(ViolationFile file) {
-    Iterator<String> names = ViolationCsv.listColumns(file.getHeader().columns()).iterator();
-    List<Field> fields = new ArrayList<>();
-    fields.add(
-        new Field(
-            Types.required(PrimitiveTypeName.INT64).named(names.next()), ViolationFile.Row::group));
-    fields.add(
-        new Field(
-            Types.required(PrimitiveTypeName.BINARY)
-                .as(LogicalTypeAnnotation.stringType())
-                .named(names.next()),
-            row -> Binary.fromString(row.shard())));
-    fields.add(
-        new Field(
-            Types.required(PrimitiveTypeName.INT64).named(names.next()), ViolationFile.Row::row));
-    fields.add(
-        new Field(
-            Types.required(PrimitiveTypeName.BOOLEAN).named(names.next()),
-            ViolationFile.Row::keep));
-    for (int i = 0; names.hasNext(); i++) {
-      int index = i;
-      ParquetColumn column =
-          ParquetColumn.ofType(file.getTypes().get(i), file.getHeader().traits().get(i));
-      fields.add(
-          new Field(
-              column.type().named(names.next()),
-              row -> {
-                byte[] value = row.values().get(index);
-                return value == null ? null : column.converter().apply(value);
-              }));
-    }
-    return fields;
-  }
-
-  private void addRow(ViolationFile.Row row) throws IOException {
-    batch.add(row);
-    batchBytes += VALUE_OVERHEAD_BYTES + row.shard().length();
-    for (byte[] value : row.values()) {
-      batchBytes += VALUE_OVERHEAD_BYTES + (value == null ? 0 : value.length);
-    }
-    if (batchBytes >= Math.min(MAX_BATCH_BYTES, rowGroupBytes)) {
-      writeBatch();
-      if (chunks.stream().mapToLong(ParquetChunk::getBufferedBytes).sum() >= rowGroupBytes) {
-        writeRowGroup();
-      }
-    }
-  }
-
-  private void writeBatch() {
-    if (groupRowCount == 0) {
-      chunks = fields.stream().map(field -> new ParquetChunk(field.type)).toList();
-    }
-    IntStream.range(0, fields.size())
-        .parallel()
-        .forEach(i -> {
-          for (ViolationFile.Row row : batch) {
-            chunks.get(i).writeValue(fields.get(i).getValue.apply(row));
-          }
-        });
-    groupRowCount += batch.size();
-    batch.clear();
-    batchBytes = 0;
-  }
-
   private void writeRowGroup() throws IOException {
-    if (groupRowCount > 0) {
-      chunks.parallelStream().forEach(ParquetChunk::finishPages);
-      writer.startBlock(groupRowCount);
-      for (ParquetChunk chunk : chunks) {
-        chunk.copyPages(writer);
+    long rowCount = blocks.stream().mapToLong(pages -> pages.getFirst().rowCount()).sum();
+    writer.startBlock(rowCount);
+    List<ColumnDescriptor> columns = schema.getColumns();
+    for (int i = 0; i < columns.size(); i++) {
+      writer.startColumn(columns.get(i), rowCount, CompressionCodecName.ZSTD);
+      for (List<ParquetPage> pages : blocks) {
+        pages.get(i).writePage(columns.get(i).getPrimitiveType(), writer);
       }
-      writer.endBlock();
-      groupRowCount = 0;
+      writer.endColumn();
     }
+    writer.endBlock();
+    blocks.clear();
+    bufferedBytes = 0;
   }
 }

@@ -40,13 +40,35 @@ public record ReadRow(
   /**
    * The values.
    *
-   * @param rows as {@link ViolationFile#encodeValues} returns them
+   * @param blocks the rows in order; those beyond {@code fileRowIndexes} were dropped
    * @param fileRowIndexes the position of each row in its Parquet file, or in its range of a CSV
    *     file, skipped layout rows included
    * @param traits by requested column
    */
   public record Result(
-      List<byte[]> rows, long[] fileRowIndexes, List<ViolationFile.Traits> traits) {}
+      List<Block> blocks, long[] fileRowIndexes, List<ViolationFile.Traits> traits) {
+    public int getRowCount() {
+      return fileRowIndexes.length;
+    }
+
+    public void forEachRow(RowConsumer consumer) {
+      int rowIndex = 0;
+      for (Block block : blocks) {
+        for (int i = 0, start = 0; i < block.rowBytes.length && rowIndex < getRowCount(); i++) {
+          consumer.acceptRow(rowIndex++, block.data, start, block.rowBytes[i]);
+          start += block.rowBytes[i];
+        }
+      }
+    }
+  }
+
+  /** Consecutive rows, each as {@link ViolationFile#encodeValues} returns it. */
+  public record Block(int[] rowBytes, byte[] data) {}
+
+  /** Receives the index of a row in the result, and its encoded values. */
+  public interface RowConsumer {
+    void acceptRow(int rowIndex, byte[] data, int start, int length);
+  }
 
   /**
    * Returns the type of the returned values. An unsupported column has no type that all shards

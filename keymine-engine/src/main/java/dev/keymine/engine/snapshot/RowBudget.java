@@ -1,32 +1,34 @@
 package dev.keymine.engine.snapshot;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * The rows of a {@link ReadRow}, of which it drops the last ones whenever their values exceed its
  * {@code maxBytes}. The first row is never dropped. Thread-safe.
  */
 final class RowBudget {
-  private static final byte[] UNREAD_ROW = new byte[0];
-
   private final long maxBytes;
 
   @GuardedBy("this")
-  private final List<byte[]> rows;
+  private final NavigableMap<Integer, ReadRow.Block> blocksByFirstIndex = new TreeMap<>();
 
   @GuardedBy("this")
-  private final long[] rowBytes;
+  private final int[] rowBytes;
+
+  @GuardedBy("this")
+  private int rowCount;
 
   @GuardedBy("this")
   private long totalBytes;
 
   RowBudget(int rowCount, long maxBytes) {
     this.maxBytes = maxBytes;
-    rows = new ArrayList<>(Collections.nCopies(rowCount, UNREAD_ROW));
-    rowBytes = new long[rowCount];
+    this.rowCount = rowCount;
+    rowBytes = new int[rowCount];
   }
 
   /**
@@ -34,29 +36,44 @@ final class RowBudget {
    * and returns the number of rows that remain.
    */
   synchronized int addValues(int firstIndex, int[] valueBytes, int count) {
-    for (int i = 0; i < count && firstIndex + i < rows.size(); i++) {
-      rowBytes[firstIndex + i] += valueBytes[i];
-      totalBytes += valueBytes[i];
+    int keptCount = Math.min(count, rowCount - firstIndex);
+    long addedBytes = 0;
+    for (int i = 0; i < keptCount; i++) {
+      rowBytes[firstIndex + i] = Math.addExact(rowBytes[firstIndex + i], valueBytes[i]);
+      addedBytes += valueBytes[i];
     }
-    while (totalBytes > maxBytes && rows.size() > 1) {
-      rows.removeLast();
-      totalBytes -= rowBytes[rows.size()];
+    totalBytes += addedBytes;
+    while (totalBytes > maxBytes && rowCount > 1) {
+      totalBytes -= rowBytes[--rowCount];
+      blocksByFirstIndex.remove(rowCount);
     }
-    return rows.size();
+    return rowCount;
   }
 
-  /** Stores the encoded rows from {@code firstIndex} on, except those that were dropped. */
-  synchronized void setRows(int firstIndex, List<byte[]> encodedRows) {
-    for (int i = 0; i < encodedRows.size() && firstIndex + i < rows.size(); i++) {
-      rows.set(firstIndex + i, encodedRows.get(i));
+  /**
+   * Returns the sizes of the rows from {@code firstIndex} to at most {@code endIndex} that reach
+   * {@code blockBytes}, without those that were dropped.
+   */
+  synchronized int[] measureBlock(int firstIndex, int endIndex, int blockBytes) {
+    int index = firstIndex;
+    for (long sizeBytes = 0; index < Math.min(endIndex, rowCount) && sizeBytes < blockBytes; ) {
+      sizeBytes += rowBytes[index++];
+    }
+    return Arrays.copyOfRange(rowBytes, firstIndex, index);
+  }
+
+  /** Stores the rows from {@code firstIndex} on, unless all were dropped. */
+  synchronized void addBlock(int firstIndex, ReadRow.Block block) {
+    if (firstIndex < rowCount) {
+      blocksByFirstIndex.put(firstIndex, block);
     }
   }
 
   synchronized int getRowCount() {
-    return rows.size();
+    return rowCount;
   }
 
-  synchronized List<byte[]> listRows() {
-    return List.copyOf(rows);
+  synchronized List<ReadRow.Block> listBlocks() {
+    return List.copyOf(blocksByFirstIndex.values());
   }
 }

@@ -2,6 +2,7 @@ package dev.keymine.engine.snapshot;
 
 import dev.keymine.api.result.ViolationFile;
 import dev.keymine.common.Compute;
+import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.parquet.ParquetSchemas;
@@ -33,9 +34,6 @@ final class RowLookup {
 
   /** The decoded values of a block stay in the CPU cache. */
   private static final int BLOCK_ROW_COUNT = 4096;
-
-  /** A thread reports its values to the budget whenever it has copied this many bytes. */
-  private static final int REPORT_BYTES = 64 << 10;
 
   private final ReadRow request;
   private final Storage storage;
@@ -78,9 +76,8 @@ final class RowLookup {
     long endRowIndex = request.rowIndexes()[request.rowIndexes().length - 1] + 1;
     new ShardPass(request.file(), request.schema().withColumns(readColumns), request.checksum())
         .readBatches(storage, compute, endRowIndex, this::copyRows);
-    List<byte[]> readRows = rows.listRows();
     return new ReadRow.Result(
-        readRows, Arrays.copyOf(fileRowIndexes, readRows.size()), listTraits());
+        rows.listBlocks(), Arrays.copyOf(fileRowIndexes, rows.getRowCount()), listTraits());
   }
 
   private List<ViolationFile.Traits> listTraits() {
@@ -141,28 +138,28 @@ final class RowLookup {
                   + skippedRowCount
                   + batch.countSkippedRowsBefore(batchRowIndex);
     }
-    List<List<byte @Nullable []>> values = new ArrayList<>(rowCount);
-    for (int i = 0; i < rowCount; i++) {
-      values.add(new ArrayList<>(request.columnIndexes().length));
-    }
+    List<ColumnSegments> copies = new ArrayList<>();
+    int end = start + rowCount;
     for (int columnIndex : request.columnIndexes()) {
+      ColumnSegments copy = new ColumnSegments(rows, start, end);
       if (columns.get(columnIndex).hasNestedValues()) {
-        values.forEach(row -> row.add(NESTED_VALUE));
-        continue;
+        while (copy.getNextIndex() < copy.getEndIndex()) {
+          copy.addValue(NESTED_VALUE);
+        }
+      } else {
+        batch.readBlocks(
+            columnIndex, BLOCK_ROW_COUNT, new ColumnCopier(columnIndex, copy, firstRowIndex));
       }
-      ColumnCopier copier = new ColumnCopier(columnIndex, values, start, firstRowIndex);
-      batch.readBlocks(columnIndex, BLOCK_ROW_COUNT, copier);
-      copier.reportValues();
-      if (values.isEmpty()) {
+      copy.finishColumn();
+      copies.add(copy);
+      if (copy.getEndIndex() <= start) {
         return;
+      } else if (copy.getEndIndex() < end) {
+        end = copy.getEndIndex();
+        copies.forEach(column -> column.dropRows(copy.getEndIndex()));
       }
     }
-    List<byte[]> encodedRows = new ArrayList<>(values.size());
-    for (int i = 0; i < values.size(); i++) {
-      // Frees each row's values as it encodes them.
-      encodedRows.add(ViolationFile.encodeValues(values.set(i, List.of())));
-    }
-    rows.setRows(start, encodedRows);
+    ColumnSegments.storeRows(copies.toArray(ColumnSegments[]::new), start, end, rows);
   }
 
   private int countRowsBefore(long rowIndex) {
@@ -170,27 +167,15 @@ final class RowLookup {
     return index < 0 ? ~index : index;
   }
 
-  /** Appends one column's value to each requested row of one batch. */
+  /** Copies one column of the requested rows of one batch. */
   private final class ColumnCopier implements RowBatch.BlockConsumer {
     private final int columnIndex;
     private final DataType storedType;
     private final boolean hasReturnedType;
-    private final List<List<byte @Nullable []>> batchRows;
-    private final int firstRequestIndex;
-
-    /** The sizes of the values before {@link #requestIndex} that the budget does not know yet. */
-    private final int[] unreportedSizes = new int[BLOCK_ROW_COUNT];
-
-    private int unreportedCount;
-    private long unreportedBytes;
-    private int requestIndex;
+    private final ColumnSegments copy;
     private long blockRowIndex;
 
-    ColumnCopier(
-        int columnIndex,
-        List<List<byte @Nullable []>> values,
-        int firstRequestIndex,
-        long firstRowIndex) {
+    ColumnCopier(int columnIndex, ColumnSegments copy, long firstRowIndex) {
       this.columnIndex = columnIndex;
       storedType = Objects.requireNonNull(storedTypes.get(columnIndex));
       hasReturnedType =
@@ -198,9 +183,7 @@ final class RowLookup {
               .get(columnIndex)
               .type()
               .equals(ReadRow.getType(request.schema().columns().get(columnIndex)));
-      batchRows = values;
-      this.firstRequestIndex = firstRequestIndex;
-      requestIndex = firstRequestIndex;
+      this.copy = copy;
       blockRowIndex = firstRowIndex;
     }
 
@@ -215,47 +198,61 @@ final class RowLookup {
     }
 
     private void copyValues(ColumnValues values, int @Nullable [] indexes, int rowCount) {
-      while (requestIndex - firstRequestIndex < batchRows.size()
-          && request.rowIndexes()[requestIndex] < blockRowIndex + rowCount) {
-        int row = (int) (request.rowIndexes()[requestIndex] - blockRowIndex);
-        byte[] stored = RawValues.copyValue(values, indexes == null ? row : indexes[row]);
-        byte[] value = stored == null ? null : convertValue(stored);
-        batchRows.get(requestIndex++ - firstRequestIndex).add(value);
-        int sizeBytes = Integer.BYTES + (value == null ? 0 : value.length);
-        unreportedSizes[unreportedCount++] = sizeBytes;
-        unreportedBytes += sizeBytes;
-        if (unreportedBytes >= REPORT_BYTES || unreportedCount == unreportedSizes.length) {
-          reportValues();
-        }
+      int firstIndex = copy.getNextIndex();
+      int endIndex = Math.min(copy.getEndIndex(), countRowsBefore(blockRowIndex + rowCount));
+      int[] selected = new int[Math.max(0, endIndex - firstIndex)];
+      for (int i = 0; i < selected.length; i++) {
+        int row = (int) (request.rowIndexes()[firstIndex + i] - blockRowIndex);
+        selected[i] = indexes == null ? row : indexes[row];
       }
       blockRowIndex += rowCount;
+      if (hasReturnedType) {
+        if (values instanceof ColumnValues.Bytes bytes) {
+          classifyValues(bytes, selected);
+        }
+        copy.addValues(values, selected);
+        return;
+      }
+      for (int i = 0; i < selected.length && copy.getNextIndex() < copy.getEndIndex(); i++) {
+        byte[] value = RawValues.copyValue(values, selected[i]);
+        copy.addValue(value == null ? null : formatValue(value));
+      }
     }
 
-    /** Removes the batch's rows that the budget has dropped. */
-    void reportValues() {
-      int endIndex =
-          rows.addValues(requestIndex - unreportedCount, unreportedSizes, unreportedCount);
-      unreportedCount = 0;
-      unreportedBytes = 0;
-      batchRows
-          .subList(Math.clamp(endIndex - firstRequestIndex, 0, batchRows.size()), batchRows.size())
-          .clear();
+    private void classifyValues(ColumnValues.Bytes values, int[] indexes) {
+      boolean isText = storedType.kind() == DataType.Kind.TEXT;
+      for (int index : indexes) {
+        int length = values.lengths()[index];
+        if (length >= 0
+            && (isText
+                ? !Words.isAscii(values.data(), values.starts()[index], length)
+                : isWideTimestamp())) {
+          classifyValue(Objects.requireNonNull(RawValues.copyValue(values, index)));
+        }
+      }
     }
 
-    private byte[] convertValue(byte[] value) {
+    private boolean isWideTimestamp() {
+      return storedType.kind() == DataType.Kind.WIDE_TIMESTAMP
+          || storedType.kind() == DataType.Kind.WIDE_TIMESTAMP_UTC;
+    }
+
+    private byte[] formatValue(byte[] value) {
+      classifyValue(value);
+      return RawValues.formatValue(storedType, value).getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Records the traits of a value. */
+    private void classifyValue(byte[] value) {
       if (storedType.kind() == DataType.Kind.TEXT && !RawValues.isUtf8(value)) {
         hasMalformedText[columnIndex] = true;
       }
-      if (storedType.kind() == DataType.Kind.WIDE_TIMESTAMP
-          || storedType.kind() == DataType.Kind.WIDE_TIMESTAMP_UTC) {
+      if (isWideTimestamp()) {
         int forms = StoredForm.classifyTimestamp(value);
         if ((forms & ~valueForms.get(columnIndex)) != 0) {
           valueForms.accumulateAndGet(columnIndex, forms, (left, right) -> left | right);
         }
       }
-      return hasReturnedType
-          ? value
-          : RawValues.formatValue(storedType, value).getBytes(StandardCharsets.UTF_8);
     }
   }
 }

@@ -50,7 +50,7 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
     long rowCount = 0;
     long skippedRowCount = 0;
     SplitSizing sizing = new SplitSizing(compute.getThreadCount(), MAX_SPLIT_BYTES);
-    try (ShardReader reader = ShardReaders.openShard(storage, file, schema, sizing);
+    try (ShardReader reader = openReader(storage, sizing);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Deque<Future<?>> tasks = new ArrayDeque<>();
       for (ShardReader.Split next = reader.readSplit(); next != null; ) {
@@ -93,7 +93,7 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
    * @throws KeymineException {@code SHARD_UNAVAILABLE} if the file has changed
    */
   public <T> T readStart(Storage storage, SplitSizing sizing, Function<ShardReader, T> consumer) {
-    try (ShardReader reader = ShardReaders.openShard(storage, file, schema, sizing)) {
+    try (ShardReader reader = openReader(storage, sizing)) {
       T result = consumer.apply(reader);
       // Each request for an object names its ETag, so the rest of it need not be downloaded.
       if (!FileReference.isS3Path(file.getPath())) {
@@ -118,7 +118,7 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
       Consumer<ShardReader.Split> consumer) {
     SplitSizing sizing = new SplitSizing(compute.getThreadCount(), MAX_SPLIT_BYTES);
     Semaphore readPermit = new Semaphore(1);
-    try (ShardReader reader = ShardReaders.openShard(storage, file, schema, sizing)) {
+    try (ShardReader reader = openReader(storage, sizing)) {
       Supplier<Boolean> readNextSplit =
           () -> {
             Optional<ShardReader.Split> split =
@@ -171,6 +171,17 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
       splitEnd.complete(rowIndex.get());
     } catch (RuntimeException | Error e) {
       splitEnd.completeExceptionally(e);
+      throw e;
+    }
+  }
+
+  private ShardReader openReader(Storage storage, SplitSizing sizing) {
+    ShardReader reader = ShardReaders.openShard(storage, file, schema, sizing);
+    try {
+      reader.expectChecksum(checksum);
+      return reader;
+    } catch (RuntimeException e) {
+      reader.close();
       throw e;
     }
   }

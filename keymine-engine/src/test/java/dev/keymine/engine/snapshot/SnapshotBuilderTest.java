@@ -360,7 +360,7 @@ class SnapshotBuilderTest {
     for (int rowIndex : new int[] {0, 4096, 199_999}) {
       assertThat(
               ViolationFile.decodeValues(
-                  transport.call("w0", request.apply(rowIndex)).rows().getFirst(), 2))
+                  transport.call("w0", request.apply(rowIndex)).blocks().getFirst().data(), 0, 2))
           .containsExactly(String.valueOf(rowIndex).getBytes(StandardCharsets.UTF_8), null);
     }
     assertRefused(

@@ -1,21 +1,27 @@
 package dev.keymine.storage.file;
 
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.util.Native;
 import io.airlift.compress.v3.MalformedInputException;
+import io.airlift.compress.v3.zstd.ZstdJavaCompressor;
 import io.airlift.compress.v3.zstd.ZstdJavaInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.HexFormat;
 import org.apache.commons.io.input.ProxyInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the Zstandard decoder. The native one is faster and accepts windows above 8 MiB, but it
- * is loaded from the temporary directory, which may be mounted {@code noexec}.
+ * Chooses the Zstandard codec. The native one is faster and accepts windows above 8 MiB, but it is
+ * loaded from the temporary directory, which may be mounted {@code noexec}.
  */
 public final class Zstandard {
   public static final boolean NATIVE_LOADED = loadNativeLibrary();
+
+  private static final int COMPRESSION_LEVEL = 1;
 
   private Zstandard() {}
 
@@ -32,6 +38,33 @@ public final class Zstandard {
     return NATIVE_LOADED
         ? new ZstdInputStreamNoFinalizer(input)
         : new JavaStream(new Source(input));
+  }
+
+  /** Compresses one array after the other, with the same context and buffer. */
+  public static final class Compressor implements AutoCloseable {
+    private final ZstdJavaCompressor fallback = new ZstdJavaCompressor();
+    private final @Nullable ZstdCompressCtx context =
+        NATIVE_LOADED ? new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL) : null;
+    private byte[] output = {};
+
+    /** Returns a frame of the first {@code length} bytes of {@code data}. */
+    public byte[] compressBytes(byte[] data, int length) {
+      if (output.length < fallback.maxCompressedLength(length)) {
+        output = new byte[fallback.maxCompressedLength(length)];
+      }
+      int sizeBytes =
+          context == null
+              ? fallback.compress(data, 0, length, output, 0, output.length)
+              : context.compressByteArray(output, 0, output.length, data, 0, length);
+      return Arrays.copyOf(output, sizeBytes);
+    }
+
+    @Override
+    public void close() {
+      if (context != null) {
+        context.close();
+      }
+    }
   }
 
   /** The compressed bytes, which can be continued after their end. */

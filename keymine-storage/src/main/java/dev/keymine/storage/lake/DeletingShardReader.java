@@ -137,6 +137,11 @@ public final class DeletingShardReader implements ShardReader {
   }
 
   @Override
+  public void expectChecksum(String checksum) {
+    fileReader.expectChecksum(checksum);
+  }
+
+  @Override
   public long getSizeBytes() {
     return fileReader.getSizeBytes();
   }

@@ -137,6 +137,11 @@ public final class ParquetShardReader implements ShardReader {
   }
 
   @Override
+  public void expectChecksum(String checksum) {
+    file.reuseChecksum(checksum);
+  }
+
+  @Override
   public @Nullable ParquetSplit readSplit() {
     while (remainingRowCount == 0) {
       SelectedGroup next = rowGroups.poll();
@@ -241,7 +246,7 @@ public final class ParquetShardReader implements ShardReader {
 
   /** Appends the constants, since equal files in two partitions have different rows. */
   public String getUnqualifiedChecksum() {
-    String checksum = file.getChecksum().formatValue();
+    String checksum = file.formatChecksum();
     for (ShardFile.Constant constant : shard.constants()) {
       String text = constant.text();
       checksum =

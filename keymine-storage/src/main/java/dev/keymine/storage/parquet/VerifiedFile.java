@@ -11,6 +11,7 @@ import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -43,6 +44,11 @@ final class VerifiedFile implements InputFile {
   private long checksumOffset;
   private long rangeEndOffset;
 
+  /** Null before a range is selected, and for an object, which is only read in large ranges. */
+  private ChecksumCache.@Nullable Key cacheKey;
+
+  private @Nullable String cachedChecksum;
+
   VerifiedFile(DataFile file) {
     this.file = file;
     initialVersion = file.getVersion();
@@ -56,6 +62,34 @@ final class VerifiedFile implements InputFile {
     checksumOffset = alignDown(startOffset);
     rangeEndOffset = alignUp(endOffset);
     channel.prefetch(checksumOffset, rangeEndOffset);
+    if (file.findLocalPath() != null) {
+      try {
+        Object changeTime = file.openLocalPath(path -> Files.getAttribute(path, "unix:ctime"));
+        cacheKey =
+            new ChecksumCache.Key(initialVersion, changeTime, checksumOffset, rangeEndOffset);
+      } catch (IOException e) {
+        throw InputErrors.createUnavailable(file, e);
+      }
+    }
+  }
+
+  /**
+   * If this process has computed the start of {@code expected} for this version of the range,
+   * adopts the CRCs of that pass. Only the blocks that are decoded are then read, and must match
+   * them. Call it before {@link #advanceChecksum}.
+   */
+  void reuseChecksum(String expected) {
+    ChecksumCache.Entry entry =
+        cacheKey == null || isBuffered() ? null : ChecksumCache.INSTANCE.findEntry(cacheKey);
+    if (entry == null || !expected.startsWith(entry.checksum())) {
+      return;
+    }
+    for (int index = 0; index < blockCrcs.length(); index++) {
+      if (entry.blockCrcs().get(index) != 0) {
+        recordCrc(index, entry.blockCrcs().get(index));
+      }
+    }
+    cachedChecksum = entry.checksum();
   }
 
   /**
@@ -87,6 +121,9 @@ final class VerifiedFile implements InputFile {
 
   /** Extends the checksum to at least {@code endOffset}. Callers serialize their calls. */
   void advanceChecksum(long endOffset) {
+    if (cachedChecksum != null) {
+      return;
+    }
     ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(MAX_READ_BYTES, sizeBytes));
     while (checksumOffset < Math.min(endOffset, rangeEndOffset)) {
       buffer.clear().limit((int) Math.min(buffer.capacity(), rangeEndOffset - checksumOffset));
@@ -111,9 +148,16 @@ final class VerifiedFile implements InputFile {
     if (!file.getVersion().equals(initialVersion)) {
       throw createChangedError();
     }
+    if (cacheKey != null && cachedChecksum == null) {
+      ChecksumCache.INSTANCE.addEntry(
+          cacheKey, new ChecksumCache.Entry(formatChecksum(), blockCrcs));
+    }
   }
 
   private KeymineException createChangedError() {
+    if (cacheKey != null) {
+      ChecksumCache.INSTANCE.removeEntry(cacheKey);
+    }
     return InputErrors.createUnavailable(
         file, new IOException("the file changed while it was read"));
   }
@@ -127,8 +171,8 @@ final class VerifiedFile implements InputFile {
         sizeBytes, Math.ceilDiv(Math.min(offset, sizeBytes), BLOCK_BYTES) * BLOCK_BYTES);
   }
 
-  Checksum getChecksum() {
-    return checksum;
+  String formatChecksum() {
+    return cachedChecksum != null ? cachedChecksum : checksum.formatValue();
   }
 
   @Override
@@ -168,11 +212,14 @@ final class VerifiedFile implements InputFile {
       crc.update(buffer.slice(position, Math.min(BLOCK_BYTES, length - position)));
       // Zero marks a block that has not been read.
       int actual = crc.getValue() == 0 ? 1 : (int) crc.getValue();
-      int previous =
-          blockCrcs.compareAndExchange((int) ((offset + position) / BLOCK_BYTES), 0, actual);
-      if (previous != 0 && previous != actual) {
-        throw createChangedError();
-      }
+      recordCrc((int) ((offset + position) / BLOCK_BYTES), actual);
+    }
+  }
+
+  private void recordCrc(int blockIndex, int crc) {
+    int previous = blockCrcs.compareAndExchange(blockIndex, 0, crc);
+    if (previous != 0 && previous != crc) {
+      throw createChangedError();
     }
   }
 

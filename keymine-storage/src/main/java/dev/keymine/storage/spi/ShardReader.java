@@ -51,6 +51,13 @@ public interface ShardReader extends AutoCloseable {
   }
 
   /**
+   * Lets the reader skip the bytes that it does not parse, if this process has already found that
+   * the file has {@code checksum}. Call it first. The caller must still compare {@link
+   * #getChecksum}.
+   */
+  default void expectChecksum(String checksum) {}
+
+  /**
    * Reads the next split, or returns null at the end of the file. Callers serialize their calls.
    */
   @Nullable Split readSplit();

@@ -10,6 +10,8 @@ import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.TestTables;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.file.LocalFile;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.ShardFile;
@@ -19,6 +21,7 @@ import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.testsupport.Prerequisites;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -258,6 +261,54 @@ class ParquetShardReaderTest {
     assertThatThrownBy(() -> TestTables.readRows(reader, schema))
         .hasFieldOrPropertyWithValue("code", ErrorCode.SHARD_UNAVAILABLE)
         .hasMessageContaining("changed while it was read");
+  }
+
+  @Test
+  void reusesAChecksumOnlyForBlocksThatAreUnchanged() throws SQLException, IOException {
+    Path file =
+        writeParquet(
+            "table",
+            "SELECT hash(i) a, hash(-i) b FROM range(100000) t(i)",
+            "COMPRESSION uncompressed");
+    DataFile intact = new LocalFile(file);
+    TableSchema schema = TestTables.inferSchema(file);
+    String checksum = readColumn(intact, schema, 0, "");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length * 3 / 4]++;
+    DataFile copy = new LocalFile(Files.write(directory.resolve("copy"), bytes));
+    // A disk that returns other bytes of the second column, with unchanged attributes.
+    DataFile corrupt =
+        (DataFile)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {DataFile.class},
+                (_, method, arguments) ->
+                    method.invoke(
+                        method.getName().equals("openChannel") ? copy : intact, arguments));
+
+    assertThat(readColumn(corrupt, schema, 0, checksum)).isEqualTo(checksum);
+    assertThatThrownBy(() -> readColumn(corrupt, schema, 1, checksum))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.SHARD_UNAVAILABLE);
+    assertThat(readColumn(corrupt, schema, 0, checksum)).isNotEqualTo(checksum);
+
+    assertThat(readColumn(intact, schema, 0, checksum)).isEqualTo(checksum);
+    FileTime modifiedTime = Files.getLastModifiedTime(file);
+    Files.setLastModifiedTime(Files.write(file, bytes), modifiedTime);
+    assertThat(readColumn(intact, schema, 0, checksum)).isNotEqualTo(checksum);
+  }
+
+  /** Decodes one column, and returns the file's checksum. */
+  private static String readColumn(
+      DataFile file, TableSchema schema, int columnIndex, String expectedChecksum) {
+    try (ShardReader reader =
+        new ParquetShardReader(
+            file, ShardFile.ofLocalPath("table"), schema.columns(), SplitSizing.DEFAULT)) {
+      reader.expectChecksum(expectedChecksum);
+      for (ShardReader.Split split; (split = reader.readSplit()) != null; ) {
+        split.parse(batch -> batch.getColumn(columnIndex));
+      }
+      return reader.getChecksum();
+    }
   }
 
   @Test

@@ -72,6 +72,14 @@ public final class Words {
     return difference == 0;
   }
 
+  public static boolean isAscii(byte[] data, int start, int length) {
+    long bits = 0;
+    for (int offset = 0; offset < length; offset += Long.BYTES) {
+      bits |= getMasked(data, start + offset, length - offset, 0);
+    }
+    return (bits & 0x8080808080808080L) == 0;
+  }
+
   /** Copies {@code length} bytes, and may overwrite the padding that follows them. */
   public static void copy(
       byte[] source, int sourceStart, byte[] target, int targetStart, int length) {

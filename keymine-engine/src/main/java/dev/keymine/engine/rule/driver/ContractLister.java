@@ -78,8 +78,7 @@ final class ContractLister {
   private Tally selectRows(Consumer<byte[]> consumer) {
     List<String> names = IntStream.range(0, rules.size()).mapToObj(this::describeRule).toList();
     try (RowBlamer blamer =
-        new RowBlamer(
-            listRelatedRules(), () -> new ExternalSorter(session.context.disk(), shareBytes))) {
+        new RowBlamer(listRelatedRules(), () -> ExternalSorter.create(session, shareBytes))) {
       long groupCount = addGroupRows(blamer);
       for (int index = plan.rules.size(); index < rules.size(); index++) {
         groupCount += Math.min(1, addSingleRows(blamer, index));

@@ -1,9 +1,13 @@
 package dev.keymine.engine.rule.driver;
 
+import dev.keymine.common.BigEndian;
+import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
+import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.runtime.ScratchFile;
 import dev.keymine.storage.file.SharedDisk;
-import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -11,44 +15,60 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts byte strings in unsigned order, in a scratch file once they exceed the memory. All records
- * are added before the first iteration. Not thread-safe.
+ * Sorts byte strings in unsigned order, in a scratch file once they exceed the memory. A compute
+ * thread sorts and writes one run while the caller fills the next. All records are added before the
+ * first iteration. Not thread-safe.
  */
 final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
-  private static final int RECORD_OVERHEAD_BYTES = 32;
   private static final int MIN_BUFFER_BYTES = 512;
   private static final int MAX_BUFFER_BYTES = 256 << 10;
 
-  /** Larger runs survive garbage collections, which costs more than the scratch file does. */
+  /** The page faults of a larger buffer cost more than the scratch file does. */
   private static final long MAX_RUN_BYTES = 32 << 20;
 
   private final SharedDisk disk;
-  private final long memoryBytes;
+  private final Compute compute;
+  private final long runBytes;
   private final List<Run> runs = new ArrayList<>();
-  private List<byte[]> records = new ArrayList<>();
-  private @Nullable List<byte[]> sorted;
-  private long usedBytes;
+  private SortBuffer records;
+
+  /** Belongs to {@link #runWriter}, as {@link #runs} does, until that has been awaited. */
+  private SortBuffer writtenRecords;
+
+  private Compute.@Nullable TaskGroup runWriter;
   private long recordCount;
+  private boolean isSorted;
   private @Nullable ScratchFile file;
 
   private record Run(long startOffset, long endOffset, int recordCount) {}
 
-  ExternalSorter(SharedDisk disk, long memoryBytes) {
+  ExternalSorter(SharedDisk disk, Compute compute, long memoryBytes) {
     this.disk = disk;
-    this.memoryBytes = Math.min(memoryBytes, MAX_RUN_BYTES);
+    this.compute = compute;
+    runBytes = Math.min(memoryBytes / 2, MAX_RUN_BYTES);
+    records = new SortBuffer(runBytes);
+    writtenRecords = new SortBuffer(runBytes);
+  }
+
+  static ExternalSorter create(ClusterSession session, long memoryBytes) {
+    return new ExternalSorter(session.context.disk(), session.compute, memoryBytes);
   }
 
   void addRecord(byte[] record) {
+    addRecord(record, record, 0, 0);
+  }
+
+  /** Adds {@code prefix} and a range of {@code source} as one record. */
+  void addRecord(byte[] prefix, byte[] source, int start, int length) {
     Futures.throwIfInterrupted();
-    records.add(record);
-    recordCount++;
-    usedBytes += record.length + RECORD_OVERHEAD_BYTES;
-    if (usedBytes > memoryBytes) {
-      writeRun();
+    while (!records.tryAddRecord(prefix, source, start, length)) {
+      startRun();
     }
+    recordCount++;
   }
 
   long getRecordCount() {
@@ -58,38 +78,16 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
   /** Returns the records in order. Several iterators can be used at once. */
   @Override
   public Iterator<byte[]> iterator() {
-    if (runs.isEmpty()) {
-      if (sorted == null) {
-        sorted = takeSortedRecords();
-      }
-      return sorted.iterator();
+    if (!isSorted) {
+      finishRuns();
+      isSorted = true;
     }
-    if (!records.isEmpty()) {
-      writeRun();
-    }
-    int bufferBytes = Math.clamp(memoryBytes / 4 / runs.size(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
-    Queue<RunReader> readers =
-        new PriorityQueue<>((left, right) -> Arrays.compareUnsigned(left.record, right.record));
-    runs.forEach(run -> readers.add(new RunReader(Objects.requireNonNull(file), run, bufferBytes)));
-    return new Iterator<>() {
-      @Override
-      public boolean hasNext() {
-        return !readers.isEmpty();
-      }
-
-      @Override
-      public byte[] next() {
-        RunReader reader = readers.remove();
-        byte[] record = reader.record;
-        if (--reader.remainingCount > 0) {
-          reader.record = reader.readRecord();
-          readers.add(reader);
-        }
-        return record;
-      }
-    };
+    return file == null
+        ? IntStream.range(0, records.getRecordCount()).mapToObj(records::copyRecord).iterator()
+        : mergeRuns(file);
   }
 
+  /** A run that is still being written fails, since its file is closed. */
   @Override
   public void close() {
     if (file != null) {
@@ -97,37 +95,88 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
     }
   }
 
-  private List<byte[]> takeSortedRecords() {
-    byte[][] array = records.toArray(byte[][]::new);
-    records = new ArrayList<>();
-    WordSorter.sortRecords(array);
-    return Arrays.asList(array);
-  }
-
-  private void writeRun() {
-    List<byte[]> run = takeSortedRecords();
-    file = file == null ? new ScratchFile(disk) : file;
-    long startOffset = file.getSizeBytes();
-    ByteBuffer buffer =
-        ByteBuffer.allocate(Math.clamp(usedBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
-    for (byte[] record : run) {
-      int sizeBytes = Integer.BYTES + record.length;
-      if (buffer.remaining() < sizeBytes) {
-        file.write(buffer.array(), 0, buffer.position());
-        buffer = buffer.capacity() < sizeBytes ? ByteBuffer.allocate(sizeBytes) : buffer.clear();
-      }
-      buffer.putInt(record.length).put(record);
+  private void finishRuns() {
+    if (file == null) {
+      records.sortRecords();
+      return;
     }
-    file.write(buffer.array(), 0, buffer.position());
-    runs.add(new Run(startOffset, file.getSizeBytes(), run.size()));
-    usedBytes = 0;
+    startRun();
+    awaitRun();
+    // Frees the memory for the buffers of the merge.
+    records = new SortBuffer(0);
+    writtenRecords = records;
   }
 
-  private static final class RunReader {
+  private void startRun() {
+    awaitRun();
+    SortBuffer full = records;
+    records = writtenRecords;
+    records.clearRecords();
+    writtenRecords = full;
+    ScratchFile target = file == null ? new ScratchFile(disk) : file;
+    file = target;
+    runWriter = compute.createGroup();
+    runWriter.submit(() -> runs.add(writeRun(full, target)));
+  }
+
+  private void awaitRun() {
+    if (runWriter != null) {
+      runWriter.await();
+      runWriter = null;
+    }
+  }
+
+  private Run writeRun(SortBuffer run, ScratchFile target) {
+    run.sortRecords();
+    long startOffset = target.getSizeBytes();
+    RecordWriter output =
+        new RecordWriter(target, Math.clamp(runBytes / 8, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
+    try {
+      run.writeRecords(output);
+      output.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new Run(startOffset, target.getSizeBytes(), run.getRecordCount());
+  }
+
+  private Iterator<byte[]> mergeRuns(ScratchFile source) {
+    int bufferBytes = Math.clamp(runBytes / 2 / runs.size(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+    Queue<RunReader> readers = new PriorityQueue<>();
+    runs.forEach(run -> readers.add(new RunReader(source, run, bufferBytes)));
+    return new Iterator<>() {
+      // Has the least record, and stays out of the queue, since it often has the next one too.
+      private @Nullable RunReader first = readers.remove();
+
+      @Override
+      public boolean hasNext() {
+        return first != null;
+      }
+
+      @Override
+      public byte[] next() {
+        RunReader reader = Objects.requireNonNull(first);
+        byte[] record = reader.record;
+        if (--reader.remainingCount == 0) {
+          first = readers.poll();
+          return record;
+        }
+        reader.record = reader.readRecord();
+        if (!readers.isEmpty() && readers.element().compareTo(reader) < 0) {
+          first = readers.remove();
+          readers.add(reader);
+        }
+        return record;
+      }
+    };
+  }
+
+  private static final class RunReader implements Comparable<RunReader> {
     private final ScratchFile file;
     private final long endOffset;
     private final int bufferBytes;
-    private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private byte[] buffer = {};
+    private int position;
     private long bufferOffset;
     private int remainingCount;
     private byte[] record;
@@ -141,22 +190,30 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
       record = readRecord();
     }
 
-    private byte[] readRecord() {
-      byte[] next = new byte[fillBuffer(Integer.BYTES).getInt()];
-      fillBuffer(next.length).get(next);
-      return next;
+    @Override
+    public int compareTo(RunReader other) {
+      return Arrays.compareUnsigned(record, other.record);
     }
 
-    private ByteBuffer fillBuffer(int minBytes) {
-      if (buffer.remaining() < minBytes) {
-        bufferOffset += buffer.position();
+    private byte[] readRecord() {
+      int lengthStart = consumeBytes(Integer.BYTES);
+      int length = BigEndian.getInt(buffer, lengthStart);
+      int start = consumeBytes(length);
+      return Arrays.copyOfRange(buffer, start, start + length);
+    }
+
+    /** Returns where the next {@code sizeBytes} start in {@link #buffer}, which it may replace. */
+    private int consumeBytes(int sizeBytes) {
+      if (buffer.length - position < sizeBytes) {
+        bufferOffset += position;
+        position = 0;
         buffer =
-            ByteBuffer.wrap(
-                file.readBytes(
-                    bufferOffset,
-                    (int) Math.min(Math.max(minBytes, bufferBytes), endOffset - bufferOffset)));
+            file.readBytes(
+                bufferOffset,
+                (int) Math.min(Math.max(sizeBytes, bufferBytes), endOffset - bufferOffset));
       }
-      return buffer;
+      position += sizeBytes;
+      return position - sizeBytes;
     }
   }
 }

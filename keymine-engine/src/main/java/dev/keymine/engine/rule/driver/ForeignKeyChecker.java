@@ -71,7 +71,7 @@ record ForeignKeyChecker(ClusterSession session, TableJoiner joiner) {
       Consumer<CountViolations.Tally> checkTally,
       Consumer<ListedRow> consumer) {
     RowOrder order = new RowOrder(session.snapshot);
-    try (ExternalSorter rows = new ExternalSorter(session.context.disk(), memoryBytes)) {
+    try (ExternalSorter rows = ExternalSorter.create(session, memoryBytes)) {
       TableJoiner.OrphanCounts counts =
           joiner.findOrphans(
               rule,

@@ -1,5 +1,6 @@
 package dev.keymine.engine.rule.driver;
 
+import dev.keymine.common.BigEndian;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -20,22 +21,21 @@ record GroupRow(long groupId, byte standing, byte[] detail, long position) {
   static final int HEADER_BYTES = Long.BYTES + 1;
 
   static GroupRow decodeRecord(byte[] record) {
-    ByteBuffer fields = ByteBuffer.wrap(record);
     int detailEnd = record.length - Long.BYTES;
     return new GroupRow(
-        fields.getLong(),
-        fields.get(),
+        BigEndian.getLong(record, 0),
+        record[Long.BYTES],
         Arrays.copyOfRange(record, HEADER_BYTES, detailEnd),
-        fields.getLong(detailEnd));
+        BigEndian.getLong(record, detailEnd));
   }
 
   byte[] encodeRecord() {
-    return ByteBuffer.allocate(HEADER_BYTES + detail.length + Long.BYTES)
-        .putLong(groupId)
-        .put(standing)
-        .put(detail)
-        .putLong(position)
-        .array();
+    byte[] record = new byte[HEADER_BYTES + detail.length + Long.BYTES];
+    BigEndian.setLong(record, 0, groupId);
+    record[Long.BYTES] = standing;
+    System.arraycopy(detail, 0, record, HEADER_BYTES, detail.length);
+    BigEndian.setLong(record, HEADER_BYTES + detail.length, position);
+    return record;
   }
 
   GroupRow withSortKey(byte[] sortKey) {

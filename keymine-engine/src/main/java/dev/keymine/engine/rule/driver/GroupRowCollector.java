@@ -1,11 +1,11 @@
 package dev.keymine.engine.rule.driver;
 
 import dev.keymine.api.ListingOptions;
+import dev.keymine.common.BigEndian;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.rule.protocol.Candidate;
 import dev.keymine.engine.rule.protocol.CountViolations.Group;
 import dev.keymine.engine.rule.protocol.FindGroupRows;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -114,14 +114,15 @@ final class GroupRowCollector {
             : groups.hasMajority(groupIndex) || listing.listsNulls()
                 ? GroupRow.MINORITY
                 : GroupRow.UNDECIDED;
-    ByteBuffer rhsCodes = ByteBuffer.allocate(groups.majorityCodes().length * Long.BYTES);
-    for (int field = FindGroupRows.ROW_HEADER_LENGTH; rhsCodes.hasRemaining(); field++) {
-      rhsCodes.putLong(rows[offset + field]);
+    byte[] rhsCodes = new byte[groups.majorityCodes().length * Long.BYTES];
+    for (int i = 0; i < groups.majorityCodes().length; i++) {
+      BigEndian.setLong(
+          rhsCodes, i * Long.BYTES, rows[offset + FindGroupRows.ROW_HEADER_LENGTH + i]);
     }
     return new GroupRow(
         firstGroupId + groupIndex,
         standing,
-        rhsCodes.array(),
+        rhsCodes,
         order.getPosition((int) rows[offset], rows[offset + 1]));
   }
 }

@@ -1,6 +1,6 @@
 package dev.keymine.engine.rule.driver;
 
-import java.nio.ByteBuffer;
+import dev.keymine.common.BigEndian;
 
 /**
  * A row of a listing. Its encoded form sorts in the order of the listing.
@@ -13,17 +13,19 @@ record ListedRow(long groupPosition, long position, boolean keep) {
 
   /** Decodes the start of {@code record}. */
   static ListedRow decodeRecord(byte[] record) {
-    ByteBuffer fields = ByteBuffer.wrap(record);
-    return new ListedRow(fields.getLong(), fields.getLong(), fields.get() != 0);
+    return new ListedRow(
+        BigEndian.getLong(record, 0),
+        BigEndian.getLong(record, Long.BYTES),
+        record[2 * Long.BYTES] != 0);
   }
 
   /** Returns this row, followed by {@code values}. */
   byte[] encodeRecord(byte... values) {
-    return ByteBuffer.allocate(SIZE_BYTES + values.length)
-        .putLong(groupPosition)
-        .putLong(position)
-        .put((byte) (keep ? 1 : 0))
-        .put(values)
-        .array();
+    byte[] record = new byte[SIZE_BYTES + values.length];
+    BigEndian.setLong(record, 0, groupPosition);
+    BigEndian.setLong(record, Long.BYTES, position);
+    record[2 * Long.BYTES] = (byte) (keep ? 1 : 0);
+    System.arraycopy(values, 0, record, SIZE_BYTES, values.length);
+    return record;
   }
 }

@@ -5,21 +5,20 @@ import dev.keymine.api.Rule;
 import dev.keymine.api.result.RemovalTarget;
 import dev.keymine.api.result.RuleReport;
 import dev.keymine.api.result.ViolationFile;
+import dev.keymine.common.BigEndian;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.rule.protocol.CountViolations.Tally;
-import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.engine.snapshot.ReadRow;
 import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DatabaseSource;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
-import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -40,6 +39,11 @@ final class ListingWriter {
 
   /** A lower limit means that the disk is full, and not that the listing is too large. */
   private static final long MIN_LISTING_LIMIT_BYTES = 1 << 20;
+
+  /** A sorted record is a {@link ListedRow}, its number in its file, its notes and its values. */
+  private static final int VALUES_OFFSET = ListedRow.SIZE_BYTES + Long.BYTES;
+
+  private static final int OUTPUT_BUFFER_BYTES = 128 << 10;
 
   private final ClusterSession session;
   private final TableSchema schema;
@@ -99,7 +103,7 @@ final class ListingWriter {
    *     run
    */
   RuleReport.Violations writeListing(RowSource source, LongSupplier countSelectedRows) {
-    try (ExternalSorter rows = createSorter()) {
+    try (ExternalSorter rows = ExternalSorter.create(session, shareBytes)) {
       ViolationFile.Header header;
       try (ValueJoiner joiner = new ValueJoiner(session, columnIndexes, shareBytes)) {
         Tally tally =
@@ -107,16 +111,13 @@ final class ListingWriter {
                 source,
                 record -> joiner.addRecord(ListedRow.decodeRecord(record).position(), record));
         AtomicLong sizeBytes = new AtomicLong();
-        joiner.joinValues((record, rowNumber, values) -> {
+        joiner.joinValues((record, rowNumber, values, start, length) -> {
           int noteBytes = record.length - ListedRow.SIZE_BYTES;
-          checkSize(sizeBytes.addAndGet(rowHeaderBytes + noteBytes + values.length), tally);
-          rows.addRecord(
-              ByteBuffer.allocate(record.length + Long.BYTES + values.length)
-                  .put(record, 0, ListedRow.SIZE_BYTES)
-                  .putLong(rowNumber)
-                  .put(record, ListedRow.SIZE_BYTES, noteBytes)
-                  .put(values)
-                  .array());
+          checkSize(sizeBytes.addAndGet(rowHeaderBytes + noteBytes + length), tally);
+          byte[] prefix = Arrays.copyOf(record, VALUES_OFFSET + noteBytes);
+          BigEndian.setLong(prefix, ListedRow.SIZE_BYTES, rowNumber);
+          System.arraycopy(record, ListedRow.SIZE_BYTES, prefix, VALUES_OFFSET, noteBytes);
+          rows.addRecord(prefix, values, start, length);
         });
         header = createHeader(tally, joiner.findTraits(), countSelectedRows.getAsLong());
       }
@@ -133,7 +134,7 @@ final class ListingWriter {
     if (listing.rowLimit() == 0) {
       return source.selectRows(consumer);
     }
-    try (ExternalSorter rows = createSorter()) {
+    try (ExternalSorter rows = ExternalSorter.create(session, shareBytes)) {
       Tally tally = source.selectRows(rows::addRecord);
       Iterator<byte[]> sorted = rows.iterator();
       for (long i = 0; i < listing.applyLimit(rows.getRecordCount()); i++) {
@@ -215,24 +216,25 @@ final class ListingWriter {
 
   private void writeFile(ViolationFile.Header header, ExternalSorter rows) throws IOException {
     RowOrder order = new RowOrder(session.snapshot);
-    DataOutputStream file =
-        new DataOutputStream(new BufferedOutputStream(output.stream(), 1 << 16));
-    ViolationFile.writeHeader(header, findRemovalTarget(), file);
+    List<byte[]> fileNames =
+        session.snapshot.shards().stream()
+            .map(shard -> RowReader.getFileName(shard).getBytes(StandardCharsets.UTF_8))
+            .toList();
+    RecordWriter file = new RecordWriter(output.stream(), OUTPUT_BUFFER_BYTES);
+    ViolationFile.writeHeader(header, findRemovalTarget(), new DataOutputStream(file));
     long groupNumber = 0;
     long groupPosition = -1;
     for (byte[] record : rows) {
       ListedRow row = ListedRow.decodeRecord(record);
       groupNumber += row.groupPosition() == groupPosition ? 0 : 1;
       groupPosition = row.groupPosition();
-      FindRows.RowId id = order.findRow(row.position());
-      ViolationFile.startRow(
-          groupNumber,
-          RowReader.getFileName(session.snapshot.shards().get(id.shardIndex())),
-          ByteBuffer.wrap(record).getLong(ListedRow.SIZE_BYTES),
-          row.keep(),
-          file);
-      int valuesOffset = ListedRow.SIZE_BYTES + Long.BYTES;
-      file.write(record, valuesOffset, record.length - valuesOffset);
+      byte[] fileName = fileNames.get(order.findRow(row.position()).shardIndex());
+      file.writeLong(groupNumber);
+      file.writeInt(fileName.length);
+      file.write(fileName);
+      file.writeLong(BigEndian.getLong(record, ListedRow.SIZE_BYTES));
+      file.write(row.keep() ? 1 : 0);
+      file.write(record, VALUES_OFFSET, record.length - VALUES_OFFSET);
     }
     file.flush();
   }
@@ -255,9 +257,5 @@ final class ListingWriter {
 
   private static <T> List<T> prependNotes(List<T> notes, List<T> columns) {
     return Stream.concat(notes.stream(), columns.stream()).toList();
-  }
-
-  private ExternalSorter createSorter() {
-    return new ExternalSorter(session.context.disk(), shareBytes);
   }
 }

@@ -90,14 +90,13 @@ final class RowReader {
     List<DataType> types =
         Arrays.stream(columnIndexes).mapToObj(i -> ReadRow.getType(columns.get(i))).toList();
     ReadRow.Result result = readRows(shardIndex, columnIndexes, rowIndexes, Long.MAX_VALUE);
-    List<byte[]> rows = result.rows();
     long[] rowNumbers = computeRowNumbers(shardIndex, result);
     Map<String, List<String>> structFields = session.snapshot.schema().findAmbiguousStructs();
-    for (int i = 0; i < rowIndexes.length; i++) {
+    result.forEachRow((i, data, start, _) -> {
       Map<String, @Nullable String> values = new LinkedHashMap<>();
       for (String value :
           ViolationFile.formatValues(
-              types, ViolationFile.decodeValues(rows.get(i), types.size()))) {
+              types, ViolationFile.decodeValues(data, start, types.size()))) {
         values.put(columns.get(columnIndexes[values.size()]).name(), value);
       }
       described.put(
@@ -107,7 +106,7 @@ final class RowReader {
               rowNumbers[i],
               values,
               structFields));
-    }
+    });
   }
 
   /**

@@ -1,28 +1,26 @@
 package dev.keymine.engine.rule.driver;
 
 import dev.keymine.api.result.ViolationFile;
+import dev.keymine.common.BigEndian;
+import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.engine.snapshot.ReadRow;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.TableSchema;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * Joins any number of records, each of one row, with that row's values. It sorts them into file
- * order, and reads them in batches that fit the memory.
+ * order, and reads them in batches that fit the memory: one while it passes on the one before.
  */
 final class ValueJoiner implements AutoCloseable {
   /** Each request for values passes over its file, so batches are as large as memory allows. */
@@ -48,8 +46,14 @@ final class ValueJoiner implements AutoCloseable {
 
   /** Receives a record, the number of its row in the file, and the row's encoded values. */
   interface RowConsumer {
-    void acceptRow(byte[] record, long rowNumber, byte[] values);
+    void acceptRow(byte[] record, long rowNumber, byte[] values, int start, int length);
   }
+
+  /** The entries of a batch that are of one shard, in order. */
+  private record ShardEntries(int shardIndex, List<byte[]> entries) {}
+
+  /** The values of the first of some entries. */
+  private record ShardRows(List<byte[]> entries, ReadRow.Result result, long[] rowNumbers) {}
 
   /** Uses up to three times {@code memoryBytes}. */
   ValueJoiner(ClusterSession session, int[] columnIndexes, long memoryBytes) {
@@ -59,32 +63,57 @@ final class ValueJoiner implements AutoCloseable {
     traits = new ViolationFile.Traits[columnIndexes.length];
     Arrays.fill(traits, ViolationFile.Traits.NONE);
     order = new RowOrder(session.snapshot);
-    batchBytes = Math.min(MAX_BATCH_BYTES, memoryBytes);
-    entries = new ExternalSorter(session.context.disk(), memoryBytes);
+    batchBytes = Math.min(MAX_BATCH_BYTES, memoryBytes / 2);
+    entries = ExternalSorter.create(session, memoryBytes);
   }
 
   /** Adds the record of a row that has none yet. */
   void addRecord(long position, byte[] record) {
-    entries.addRecord(
-        ByteBuffer.allocate(Long.BYTES + record.length).putLong(position).put(record).array());
+    byte[] prefix = new byte[Long.BYTES];
+    BigEndian.setLong(prefix, 0, position);
+    entries.addRecord(prefix, record, 0, record.length);
   }
 
-  /** Passes each record and its row's encoded values to {@code consumer}, in any order. */
+  /**
+   * Passes each record and its row's encoded values to {@code consumer}, in any order, and on one
+   * thread at a time.
+   */
   void joinValues(RowConsumer consumer) {
     long rowBytes = estimateRowBytes();
     Iterator<byte[]> sorted = entries.iterator();
     Queue<byte[]> deferred = new PriorityQueue<>(Arrays::compareUnsigned);
+    List<ShardRows> previous = new ArrayList<>();
     while (sorted.hasNext() || !deferred.isEmpty()) {
       long maxRowCount = Math.max(1, batchBytes / (rowBytes + ROW_OVERHEAD_BYTES));
-      Map<Integer, List<byte[]>> entriesByShard = new HashMap<>();
-      for (int i = 0; i < maxRowCount && (sorted.hasNext() || !deferred.isEmpty()); i++) {
-        byte[] entry = deferred.isEmpty() ? sorted.next() : deferred.remove();
-        entriesByShard
-            .computeIfAbsent(findRow(entry).shardIndex(), _ -> new ArrayList<>())
-            .add(entry);
+      List<ShardRows> batch = new ArrayList<>();
+      Futures.runForEach(
+          List.<Runnable>of(
+              () -> batch.addAll(readBatch(takeEntries(sorted, deferred, maxRowCount))),
+              () -> passOnRows(previous, consumer)),
+          2,
+          Runnable::run);
+      for (ShardRows rows : batch) {
+        deferred.addAll(rows.entries.subList(rows.result.getRowCount(), rows.entries.size()));
       }
-      rowBytes = joinBatch(entriesByShard, consumer, deferred::add);
+      rowBytes = measureRowBytes(batch);
+      previous.addAll(batch);
     }
+    passOnRows(previous, consumer);
+  }
+
+  /** The deferred entries precede the others. */
+  private List<ShardEntries> takeEntries(
+      Iterator<byte[]> sorted, Queue<byte[]> deferred, long maxRowCount) {
+    List<ShardEntries> shards = new ArrayList<>();
+    for (int i = 0; i < maxRowCount && (sorted.hasNext() || !deferred.isEmpty()); i++) {
+      byte[] entry = deferred.isEmpty() ? sorted.next() : deferred.remove();
+      int shardIndex = findRow(entry).shardIndex();
+      if (shards.isEmpty() || shards.getLast().shardIndex != shardIndex) {
+        shards.add(new ShardEntries(shardIndex, new ArrayList<>()));
+      }
+      shards.getLast().entries.add(entry);
+    }
+    return shards;
   }
 
   /** Returns, after the join, the traits of each column in the files that were read. */
@@ -93,10 +122,10 @@ final class ValueJoiner implements AutoCloseable {
         && session.rowCount > 0
         && session.snapshot.schema().format() == TableSchema.Format.PARQUET) {
       // An empty listing has the same types as any other.
-      joinBatch(
-          Map.of(order.findRow(0).shardIndex(), List.of(new byte[Long.BYTES])),
-          (_, _, _) -> {},
-          _ -> {});
+      var _ =
+          readBatch(
+              List.of(
+                  new ShardEntries(order.findRow(0).shardIndex(), List.of(new byte[Long.BYTES]))));
     }
     return List.of(traits);
   }
@@ -106,45 +135,53 @@ final class ValueJoiner implements AutoCloseable {
     entries.close();
   }
 
-  /**
-   * Passes the entries whose values do not fit to {@code defer}. Returns the mean size of a row.
-   */
-  private long joinBatch(
-      Map<Integer, List<byte[]>> entriesByShard, RowConsumer consumer, Consumer<byte[]> defer) {
-    long entryCount = entriesByShard.values().stream().mapToLong(List::size).sum();
-    reader.loadSkippedRowCounts(entriesByShard.keySet());
-    Map<Integer, ReadRow.Result> rowsByShard = new ConcurrentHashMap<>();
-    // A fault repeats reads, so nothing is passed on before all have ended.
+  /** A fault repeats reads, so nothing is passed on before all have ended. */
+  private List<ShardRows> readBatch(List<ShardEntries> shards) {
+    long entryCount = shards.stream().mapToLong(shard -> shard.entries.size()).sum();
+    reader.loadSkippedRowCounts(shards.stream().map(ShardEntries::shardIndex).toList());
+    Map<Integer, ShardRows> rowsByShard = new ConcurrentSkipListMap<>();
     reader.runReads(
-        List.copyOf(entriesByShard.entrySet()),
+        shards,
         shard -> {
           long[] rowIndexes =
-              shard.getValue().stream().mapToLong(entry -> findRow(entry).rowIndex()).toArray();
+              shard.entries.stream().mapToLong(entry -> findRow(entry).rowIndex()).toArray();
           long maxBytes = ESTIMATE_TOLERANCE * batchBytes * rowIndexes.length / entryCount;
+          ReadRow.Result result =
+              reader.readRows(shard.shardIndex, columnIndexes, rowIndexes, maxBytes);
           rowsByShard.put(
-              shard.getKey(), reader.readRows(shard.getKey(), columnIndexes, rowIndexes, maxBytes));
+              shard.shardIndex,
+              new ShardRows(
+                  shard.entries, result, reader.computeRowNumbers(shard.shardIndex, result)));
         });
-    long valueBytes = 0;
-    long rowCount = 0;
-    for (Map.Entry<Integer, List<byte[]>> shard : entriesByShard.entrySet()) {
-      ReadRow.Result result = Objects.requireNonNull(rowsByShard.get(shard.getKey()));
-      Arrays.setAll(traits, i -> traits[i].merge(result.traits().get(i)));
-      long[] rowNumbers = reader.computeRowNumbers(shard.getKey(), result);
-      rowCount += result.rows().size();
-      shard.getValue().stream().skip(result.rows().size()).forEach(defer);
-      for (int i = 0; i < rowNumbers.length; i++) {
-        byte[] entry = shard.getValue().get(i);
-        byte[] values = result.rows().get(i);
-        valueBytes += values.length;
-        consumer.acceptRow(
-            Arrays.copyOfRange(entry, Long.BYTES, entry.length), rowNumbers[i], values);
-      }
+    for (ShardRows rows : rowsByShard.values()) {
+      Arrays.setAll(traits, i -> traits[i].merge(rows.result.traits().get(i)));
     }
-    return valueBytes / rowCount;
+    return List.copyOf(rowsByShard.values());
+  }
+
+  /** Empties {@code batch}. */
+  private static void passOnRows(List<ShardRows> batch, RowConsumer consumer) {
+    while (!batch.isEmpty()) {
+      ShardRows rows = batch.removeLast();
+      rows.result.forEachRow((index, values, start, length) -> {
+        byte[] entry = rows.entries.get(index);
+        byte[] record = Arrays.copyOfRange(entry, Long.BYTES, entry.length);
+        consumer.acceptRow(record, rows.rowNumbers[index], values, start, length);
+      });
+    }
+  }
+
+  private static long measureRowBytes(List<ShardRows> batch) {
+    long valueBytes =
+        batch.stream()
+            .flatMap(rows -> rows.result.blocks().stream())
+            .mapToLong(block -> block.data().length)
+            .sum();
+    return valueBytes / batch.stream().mapToLong(rows -> rows.rowNumbers.length).sum();
   }
 
   private FindRows.RowId findRow(byte[] entry) {
-    return order.findRow(ByteBuffer.wrap(entry).getLong());
+    return order.findRow(BigEndian.getLong(entry, 0));
   }
 
   /** The encoding knows the size of the values, but not of the columns that it omits. */

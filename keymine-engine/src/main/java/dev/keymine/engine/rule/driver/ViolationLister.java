@@ -115,7 +115,7 @@ final class ViolationLister {
       Consumer<ListedRow> consumer) {
     writer.checkMinSize(tally);
     GroupRowCollector collector = new GroupRowCollector(session, item, listing, shareBytes);
-    try (ExternalSorter groupRows = createSorter()) {
+    try (ExternalSorter groupRows = ExternalSorter.create(session, shareBytes)) {
       sortGroupRows(
           sink -> {
             for (int part = 0; part < partCount; part++) {
@@ -154,9 +154,10 @@ final class ViolationLister {
     int[] orderingColumns = ordering.listColumnIndexes();
     try (ValueJoiner joiner = new ValueJoiner(session, orderingColumns, shareBytes)) {
       source.accept(row -> joiner.addRecord(row.position(), row.encodeRecord()));
-      joiner.joinValues((record, _, values) -> {
+      joiner.joinValues((record, _, values, start, _) -> {
         byte[] sortKey =
-            ordering.createSortKey(ViolationFile.decodeValues(values, orderingColumns.length));
+            ordering.createSortKey(
+                ViolationFile.decodeValues(values, start, orderingColumns.length));
         sorter.addRecord(GroupRow.decodeRecord(record).withSortKey(sortKey).encodeRecord());
       });
     }
@@ -175,9 +176,5 @@ final class ViolationLister {
                 .formatted(group.rowCount(), schema.listNames().get(item.lhs()[i])));
       }
     }
-  }
-
-  private ExternalSorter createSorter() {
-    return new ExternalSorter(session.context.disk(), shareBytes);
   }
 }

@@ -2,6 +2,7 @@ package dev.keymine.engine.rule.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.common.ComputePool;
 import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +22,10 @@ class ExternalSorterTest {
       throws IOException {
     SplittableRandom random = new SplittableRandom(memoryBytes);
     List<byte[]> expected = new ArrayList<>();
-    try (ExternalSorter sorter = new ExternalSorter(new SharedDisk(directory), memoryBytes)) {
+    try (ComputePool pool = new ComputePool(1);
+        ExternalSorter sorter =
+            new ExternalSorter(
+                new SharedDisk(directory), pool.getShare("test", 1, true), memoryBytes)) {
       for (int i = 0; i < 20_000; i++) {
         // Many records are prefixes of others, and some are longer than a read buffer.
         byte[] record = new byte[random.nextInt(i % 100 == 0 ? 2000 : 14)];
