@@ -64,7 +64,12 @@ final class GroupSearch {
     }
   }
 
-  /** Goes on for about {@code workCount}, leaves no pair in the filter, and returns its work. */
+  /** Lets the pairs of the current stack wait at their nodes. */
+  void finishStack() {
+    filter.flushPairs();
+  }
+
+  /** Goes on for about {@code workCount}, and returns its work. */
   long advanceSearch(int workCount) {
     long startWorkCount = getWorkCount();
     while (!stack.isEmpty()
@@ -72,7 +77,7 @@ final class GroupSearch {
         && !round.isCancelled()) {
       searchBranch(popGroup());
     }
-    filter.flushPairs();
+    filter.finishBatch();
     return getWorkCount() - startWorkCount;
   }
 
@@ -83,7 +88,7 @@ final class GroupSearch {
     Group group = stack.pop();
     if (stack.getCopy() == null && isWorthCopying(group)) {
       // The waiting pairs may be in the arrays that the copy overwrites.
-      filter.flushPairs();
+      filter.finishBatch();
       group = aligner.copyGroup(partitionRecords.words, stack, group);
     }
     RecordArray groupRecords = Objects.requireNonNullElse(stack.getCopy(), partitionRecords);

@@ -126,12 +126,16 @@ final class PairChecker {
     return addNode(node.parent.get(), node.branchIndex, node.plan.region(), node.plan.order());
   }
 
-  /** Lets pair {@code index} of {@code pairs} wait at {@code node}, until that has enough. */
-  void addPair(PlanNode node, SetBuffer pairs, int index) {
-    int pendingCount = node.addPendingPair(pairs, index);
+  /** Lets {@code pairs} wait at {@code node}, until that has enough. */
+  void addPairs(PlanNode node, SetBuffer pairs) {
+    if (pairs.size == 0) {
+      return;
+    }
+    round.countPendingPairs(pairs.size);
+    int pendingCount = node.addPendingPairs(pairs);
     if (pendingCount >= getPendingLimit(node)) {
       checkPendingPairs(node);
-    } else if (pendingCount == 1) {
+    } else if (pendingCount == pairs.size) {
       round.addWaitingNode(node);
     }
   }

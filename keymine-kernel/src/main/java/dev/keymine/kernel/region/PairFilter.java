@@ -15,7 +15,7 @@ final class PairFilter {
   static final int MAX_ADDED_COUNT = 512;
 
   private final RoundState round;
-  private final PairChecker checker;
+  private final StoppedPairs stoppedPairs;
   private final int wordCount;
 
   /** Agree sets, each followed by its rows. */
@@ -42,7 +42,7 @@ final class PairFilter {
 
   PairFilter(RoundState round, PairChecker checker) {
     this.round = round;
-    this.checker = checker;
+    stoppedPairs = new StoppedPairs(round, checker);
     wordCount = round.comparator.setWordCount;
     tree = round.getTree();
     records = new RecordArray(new long[0], round.comparator, null);
@@ -54,7 +54,7 @@ final class PairFilter {
 
   /** Sets the records of the next pairs, which are those of a partition or a copy of them. */
   void startRecords(int partitionIndex, RecordArray nextRecords) {
-    flushPairs();
+    finishBatch();
     partition = partitionIndex;
     records = nextRecords;
   }
@@ -98,7 +98,14 @@ final class PairFilter {
     return pairs.words[wordCount];
   }
 
+  /** Hands all pairs that are not dropped to their nodes. */
   void flushPairs() {
+    finishBatch();
+    stoppedPairs.flushPairs();
+  }
+
+  /** Filters the pairs of the batch, after which their records may be overwritten. */
+  void finishBatch() {
     finishRun();
     long[] table = tree.getTable();
     for (int count = removeStopped(cursorCount); count > 0; ) {
@@ -110,7 +117,8 @@ final class PairFilter {
       VarHandle.acquireFence();
     }
     if (stoppedCount > 0) {
-      addPendingPairs();
+      stoppedPairs.addPairs(tree, partition, records, pairs, stoppedCursors, stoppedCount);
+      stoppedCount = 0;
     }
     pairs.size = 0;
     cursorCount = 0;
@@ -120,7 +128,7 @@ final class PairFilter {
   private void startRun(PlanNode node) {
     finishRun();
     if (pairs.size >= BATCH_SIZE / 2 || !node.tree.equals(tree)) {
-      flushPairs();
+      finishBatch();
       tree = node.tree;
     }
     runNode = node;
@@ -239,28 +247,5 @@ final class PairFilter {
     }
     stoppedCount = end;
     return count;
-  }
-
-  private void addPendingPairs() {
-    int count = stoppedCount;
-    stoppedCount = 0;
-    round.countPendingPairs(count);
-    long[] rows = getRows();
-    int droppedCount = 0;
-    for (int i = 0; i < count; i++) {
-      int index = (int) stoppedCursors[i];
-      PlanNode node = tree.getNode(~(int) (stoppedCursors[i] >> 32));
-      // A link does not test the path, which a pair with a distinct NULL may lack.
-      if (node.filter.countMatch(pairs.words, index) > 0 && !node.rejectsPair(pairs, index)) {
-        rows[index] = round.locatePair(partition, records.findPartitionRows(rows[index]));
-        checker.addPair(node, pairs, index);
-      } else {
-        droppedCount++;
-      }
-    }
-    if (droppedCount > 0) {
-      round.countPendingPairs(-droppedCount);
-    }
-    checker.limitPendingPairs();
   }
 }

@@ -117,18 +117,21 @@ final class PatternFilter {
     return count;
   }
 
-  /**
-   * Returns whether pair {@code index}, which is in the region of the node, refutes nothing new.
-   */
-  boolean rejectsPair(SetBuffer pairs, int index) {
-    long mismatched = 0;
-    for (int w = 0; w < columns.length; w++) {
-      mismatched |= (excluded[w] & pairs.words[w][index]) | (open[w] & ~pairs.words[w][index]);
+  /** Removes those of {@code pairs}, which are in the node's region, that refute nothing new. */
+  void removeRejectedPairs(SetBuffer pairs) {
+    int count = 0;
+    for (int i = 0; i < pairs.size; i++) {
+      long kept =
+          lookUpPattern(PatternTable.findPattern(pairs.words, i, columns), pairs.words[0][i]);
+      for (int w = 0; w < columns.length; w++) {
+        kept |= (excluded[w] & pairs.words[w][i]) | (open[w] & ~pairs.words[w][i]);
+      }
+      for (long[] words : pairs.words) {
+        words[count] = words[i];
+      }
+      count += (int) ((kept | -kept) >>> 63);
     }
-    return mismatched == 0
-        && lookUpPattern(
-                PatternTable.findPattern(pairs.words, index, columns), pairs.words[0][index])
-            == 0;
+    pairs.size = count;
   }
 
   private long lookUpPattern(int pattern, long firstWord) {

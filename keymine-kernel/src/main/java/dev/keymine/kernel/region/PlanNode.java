@@ -94,27 +94,32 @@ final class PlanNode {
     children.set(index, child);
   }
 
-  /** Returns whether a screen of this node or of an ancestor rejects a pair of its region. */
-  boolean rejectsPair(SetBuffer pairs, int index) {
-    for (PlanNode node = this; node != null; node = node.parent.get()) {
+  /** Removes the {@code pairs} of its region that a screen of this node or an ancestor rejects. */
+  void removeRejectedPairs(SetBuffer pairs) {
+    for (PlanNode node = this; node != null && pairs.size > 0; node = node.parent.get()) {
       PairScreen nodeScreen = node.screen;
-      if (nodeScreen != null && nodeScreen.patterns.rejectsPair(pairs, index)) {
-        return true;
+      if (nodeScreen != null) {
+        nodeScreen.patterns.removeRejectedPairs(pairs);
       }
     }
-    return false;
   }
 
-  /** Appends pair {@code index} of {@code pairs}, and returns the number of pending pairs. */
-  synchronized int addPendingPair(SetBuffer pairs, int index) {
-    int start = pendingCount * pairs.words.length;
-    if (start == pendingWords.length) {
-      pendingWords = Arrays.copyOf(pendingWords, 2 * start + 16 * pairs.words.length);
+  /** Appends {@code pairs}, and returns the number of pending pairs. */
+  synchronized int addPendingPairs(SetBuffer pairs) {
+    int stride = pairs.words.length;
+    int start = pendingCount * stride;
+    int end = start + pairs.size * stride;
+    if (end > pendingWords.length) {
+      pendingWords = Arrays.copyOf(pendingWords, end + start + 16 * stride);
     }
-    for (int w = 0; w < pairs.words.length; w++) {
-      pendingWords[start + w] = pairs.words[w][index];
+    for (int w = 0; w < stride; w++) {
+      long[] words = pairs.words[w];
+      for (int i = 0; i < pairs.size; i++) {
+        pendingWords[start + i * stride + w] = words[i];
+      }
     }
-    return ++pendingCount;
+    pendingCount += pairs.size;
+    return pendingCount;
   }
 
   /** Moves the pending pairs to {@code target}, whose pairs they replace. */

@@ -55,6 +55,11 @@ final class PlanTree {
     return nodes[index];
   }
 
+  /** Returns a bound of the indexes of the nodes, which is at most twice their number or 4. */
+  int getNodeCapacity() {
+    return nodes.length;
+  }
+
   synchronized long getByteCount() {
     return byteCount;
   }

@@ -220,6 +220,7 @@ public final class RegionRound {
       if (node != null) {
         search.checker.checkPendingPairs(node);
       } else if (stack == null || stack.isEmpty() || state.isWitnessBudgetSpent()) {
+        search.finishStack();
         state.kernels.countSearchTime(System.nanoTime() - startNanos);
         finishSearch(search, stack);
         return;

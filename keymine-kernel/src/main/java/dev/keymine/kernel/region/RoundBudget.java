@@ -85,6 +85,15 @@ record RoundBudget(
 
   private static final int MAX_TREE_BYTES_PER_ROW = 1 << 14;
 
+  private static final int MAX_STOPPED_PAIR_COUNT = 1 << 15;
+
+  /** The {@link StoppedPairs} of all threads hold this fraction of {@link #maxPendingPairCount}. */
+  private static final int STOPPED_PAIR_DIVISOR = 4;
+
+  long getMaxStoppedPairCount() {
+    return Math.min(MAX_STOPPED_PAIR_COUNT, maxPendingPairCount / STOPPED_PAIR_DIVISOR / threadCount);
+  }
+
   static RoundBudget create(
       RoundTask task,
       long setCount,
