@@ -17,13 +17,26 @@ final class BitPlanes {
   /** The rows that are scored against a tile at once. */
   static final int BLOCK_SIZE = Long.SIZE;
 
-  /** Longer codes are hashed to this many bits. */
-  static final int SLOT_BITS = 8;
+  /** The masks of a block. A bit for each of them follows, which is set if it may be nonzero. */
+  static final int MASK_COUNT = BLOCK_SIZE * TILE_WORD_COUNT;
 
-  /** The indexes of the plane without rows, and of the one with all rows of the tile. */
+  static final int SCORED_WORD_COUNT = MASK_COUNT + MASK_COUNT / Long.SIZE;
+
+  private static final int MAX_SLOT_BITS = 8;
+
+  /** A plane is named by the offset of its first word, which must fit a {@code char}. */
+  private static final int MAX_PLANE_COUNT = (1 << Character.SIZE) / TILE_WORD_COUNT;
+
+  /** The plane without rows, and the one with all rows of the tile. */
   static final int EMPTY_PLANE = 0;
 
-  static final int FULL_PLANE = 1;
+  static final int FULL_PLANE = TILE_WORD_COUNT;
+
+  // The distances in blockPlanes from each kind of step to the next. As constants, they would make
+  // C2 count the loops of a few steps, and precede each with 20 to 50 instructions of range checks.
+  int additionLength = ScoreFilter.ADDITION_SIZE * BLOCK_SIZE;
+  int ruleLength = ScoreFilter.RULE_SIZE * BLOCK_SIZE;
+  int exclusionLength = BLOCK_SIZE;
 
   /** The planes, one after another. */
   long[] words = new long[2 * TILE_WORD_COUNT];
@@ -36,7 +49,7 @@ final class BitPlanes {
   int ruleEnd;
   int inputEnd;
 
-  /** By source, after the two constant inputs, and by row, the index of its plane. */
+  /** By source, after the two constant inputs, and by row, its plane. */
   private char[][] planesBySource = new char[2][0];
 
   /** By source, its first plane. */
@@ -44,13 +57,17 @@ final class BitPlanes {
 
   private int[] inputs = {};
   private int sourceCount;
+
+  /** Longer codes are hashed to this many bits. */
+  private int slotBits;
+
   private final long[] codes = new long[TILE_SIZE];
 
   /** One word of the record of each row of a tile, which has the codes of several sources. */
   private final long[] recordWords = new long[TILE_SIZE];
 
   /** By slot of an exact source, the only code that has its plane, or -1. */
-  private final long[] slotCodes = new long[1 << SLOT_BITS];
+  private final long[] slotCodes = new long[1 << MAX_SLOT_BITS];
 
   /** Finds the planes of the first {@code size} of {@code rows}. */
   void loadRows(ScoreFilter filter, RecordArray records, int[] rows, int size) {
@@ -62,10 +79,12 @@ final class BitPlanes {
               [Math.max(planesBySource[0].length, Integer.highestOneBit(2 * size - 1))];
       Arrays.fill(getPlanes(ScoreFilter.ALL_PAIRS), (char) FULL_PLANE);
     }
-    firstPlanes[0] = FULL_PLANE + 1;
+    slotBits =
+        Math.min(MAX_SLOT_BITS, Math.getExponent((double) MAX_PLANE_COUNT / (sourceCount + 1)));
+    firstPlanes[0] = FULL_PLANE + TILE_WORD_COUNT;
     for (int i = 0; i < sourceCount; i++) {
       int codeBits = records.comparator.getCodeBits(filter.sources.get(i).column());
-      firstPlanes[i + 1] = firstPlanes[i] + (1 << Math.min(codeBits, SLOT_BITS));
+      firstPlanes[i + 1] = firstPlanes[i] + (TILE_WORD_COUNT << Math.min(codeBits, slotBits));
     }
     for (int start = 0; start < size; start += TILE_SIZE) {
       findSlots(filter, records, rows, start, Math.min(TILE_SIZE, size - start));
@@ -76,8 +95,8 @@ final class BitPlanes {
         findPlanes(source, records, rows, size, firstPlanes[i], getPlanes(i));
       }
     }
-    if (words.length < firstPlanes[sourceCount] * TILE_WORD_COUNT) {
-      words = new long[firstPlanes[sourceCount] * TILE_WORD_COUNT];
+    if (words.length < firstPlanes[sourceCount]) {
+      words = new long[firstPlanes[sourceCount]];
     }
     inputs = filter.inputs;
     additionEnd = filter.additionEnd * BLOCK_SIZE;
@@ -111,21 +130,16 @@ final class BitPlanes {
     }
     for (int w = 0; w < TILE_WORD_COUNT; w++) {
       int count = end - start - w * Long.SIZE;
-      words[EMPTY_PLANE * TILE_WORD_COUNT + w] = 0;
-      words[FULL_PLANE * TILE_WORD_COUNT + w] =
-          count >= Long.SIZE ? -1 : (1L << Math.max(0, count)) - 1;
+      words[EMPTY_PLANE + w] = 0;
+      words[FULL_PLANE + w] = count >= Long.SIZE ? -1 : (1L << Math.max(0, count)) - 1;
     }
   }
 
   /** Reverts {@link #fillTile}. */
   void clearTile(int start, int end) {
     for (int source = 0; source < sourceCount; source++) {
-      if (firstPlanes[source + 1] - firstPlanes[source] <= end - start) {
-        Arrays.fill(
-            words,
-            firstPlanes[source] * TILE_WORD_COUNT,
-            firstPlanes[source + 1] * TILE_WORD_COUNT,
-            0);
+      if (firstPlanes[source + 1] - firstPlanes[source] <= (end - start) * TILE_WORD_COUNT) {
+        Arrays.fill(words, firstPlanes[source], firstPlanes[source + 1], 0);
       } else {
         removeRows(words, getPlanes(source), start, end);
       }
@@ -141,23 +155,23 @@ final class BitPlanes {
       long[] planes, char[] first, char[] second, char[] third, int start, int end) {
     for (int i = start; i < end; i++) {
       int word = i >>> 6 & (TILE_WORD_COUNT - 1);
-      planes[first[i] * TILE_WORD_COUNT + word] |= 1L << i;
-      planes[second[i] * TILE_WORD_COUNT + word] |= 1L << i;
-      planes[third[i] * TILE_WORD_COUNT + word] |= 1L << i;
+      planes[first[i] + word] |= 1L << i;
+      planes[second[i] + word] |= 1L << i;
+      planes[third[i] + word] |= 1L << i;
     }
   }
 
   private static void removeRows(long[] planes, char[] indexes, int start, int end) {
     for (int i = start; i < end; i++) {
-      planes[indexes[i] * TILE_WORD_COUNT + (i >>> 6 & (TILE_WORD_COUNT - 1))] = 0;
+      planes[indexes[i] + (i >>> 6 & (TILE_WORD_COUNT - 1))] = 0;
     }
   }
 
   /** Returns whether the planes of {@code source} depend on more than one word of each record. */
-  private static boolean needsCodes(ScoreFilter.Source source, RowComparator comparator) {
+  private boolean needsCodes(ScoreFilter.Source source, RowComparator comparator) {
     int codeBits = comparator.getCodeBits(source.column());
     return comparator.nullsDistinct
-        || (source.exact() && codeBits > SLOT_BITS)
+        || (source.exact() && codeBits > slotBits)
         || comparator.getOffset(source.column()) % Long.SIZE + codeBits > Long.SIZE;
   }
 
@@ -177,7 +191,7 @@ final class BitPlanes {
         gatherWords(records.words, rows, start, count, loadedWord, recordWords);
       }
       char[] target = getPlanes(i);
-      if (codeBits > SLOT_BITS) {
+      if (codeBits > slotBits) {
         hashSlots(
             recordWords,
             count,
@@ -203,15 +217,19 @@ final class BitPlanes {
   private static void extractSlots(
       long[] words, int count, int mask, int shift, int firstPlane, char[] target, int start) {
     for (int i = 0; i < count; i++) {
-      target[start + i] = (char) (firstPlane + ((int) (words[i] >>> shift) & mask));
+      target[start + i] =
+          (char) (firstPlane + ((int) (words[i] >>> shift) & mask) * TILE_WORD_COUNT);
     }
   }
 
-  private static void hashSlots(
+  private void hashSlots(
       long[] words, int count, long mask, int shift, int firstPlane, char[] target, int start) {
     for (int i = 0; i < count; i++) {
       target[start + i] =
-          (char) (firstPlane + (((words[i] >>> shift & mask) * Hashes.MULTIPLIER) >>> -SLOT_BITS));
+          (char)
+              (firstPlane
+                  + (((words[i] >>> shift & mask) * Hashes.MULTIPLIER) >>> -slotBits)
+                      * TILE_WORD_COUNT);
     }
   }
 
@@ -224,8 +242,8 @@ final class BitPlanes {
       int firstPlane,
       char[] target) {
     int codeBits = records.comparator.getCodeBits(source.column());
-    boolean hashes = codeBits > SLOT_BITS;
-    long multiplier = hashes ? Hashes.MULTIPLIER : 1L << -SLOT_BITS;
+    boolean hashes = codeBits > slotBits;
+    long multiplier = hashes ? Hashes.MULTIPLIER : 1L << -slotBits;
     if (hashes && source.exact()) {
       Arrays.fill(slotCodes, -1);
     }
@@ -233,10 +251,11 @@ final class BitPlanes {
       int count = Math.min(TILE_SIZE, size - start);
       records.readCodes(rows, start, count, source.column(), codes);
       for (int i = 0; i < count; i++) {
-        target[start + i] = (char) (firstPlane + ((codes[i] * multiplier) >>> -SLOT_BITS));
+        target[start + i] =
+            (char) (firstPlane + ((codes[i] * multiplier) >>> -slotBits) * TILE_WORD_COUNT);
       }
       for (int i = 0; hashes && source.exact() && i < count; i++) {
-        int slot = target[start + i] - firstPlane;
+        int slot = (target[start + i] - firstPlane) / TILE_WORD_COUNT;
         slotCodes[slot] = slotCodes[slot] < 0 ? codes[i] : slotCodes[slot];
         target[start + i] = slotCodes[slot] == codes[i] ? target[start + i] : EMPTY_PLANE;
       }

@@ -7,7 +7,10 @@ import java.util.Arrays;
 /** One thread's application of {@link PairScreen}s to groups, one tile of rows after another. */
 final class GroupScreener {
   private static final int BLOCK_SIZE = BitPlanes.BLOCK_SIZE;
-  private static final int MASK_COUNT = BLOCK_SIZE * BitPlanes.TILE_WORD_COUNT;
+  private static final int MASK_COUNT = BitPlanes.MASK_COUNT;
+
+  /** Times the bits of the words of one row, those of all rows in a word. */
+  private static final long BYTE_ONES = 0x0101010101010101L;
 
   /** The usual code of a column is the majority of this many rows. */
   private static final int VOTE_COUNT = 15;
@@ -17,7 +20,7 @@ final class GroupScreener {
   private final BitPlanes planes = new BitPlanes();
 
   /** By row of a block, the rows of the tile with which it passes. */
-  private final long[] masks = new long[MASK_COUNT];
+  private final long[] masks = new long[BitPlanes.SCORED_WORD_COUNT];
 
   /** Words of masks that are not zero, each followed by its row and the index of its first bit. */
   private final long[] listedMasks = new long[2 * (MASK_COUNT + 1)];
@@ -159,6 +162,7 @@ final class GroupScreener {
    */
   private int scoreBlock(int start, int end, int tile, int tileEnd) {
     planes.selectBlock(start, end);
+    Arrays.fill(masks, MASK_COUNT, masks.length, 0);
     int firstWord = Math.max(0, start - tile) / Long.SIZE;
     int endWord = Math.ceilDiv(tileEnd - tile, Long.SIZE);
     for (int threshold = 0, from = start; from < end; threshold++) {
@@ -167,32 +171,30 @@ final class GroupScreener {
         round
             .kernels
             .getScoringKernel()
-            .scorePairs(planes, from, to, threshold, firstWord, endWord, masks);
+            .scorePairs(planes, from - start, to - start, threshold, firstWord, endWord, masks);
         from = to;
       }
     }
     for (int i = 0; start >= tile && i < end - start; i++) {
       masks[i * BitPlanes.TILE_WORD_COUNT + firstWord] &= -2L << i;
     }
-    int count = 0;
-    for (int w = firstWord; w < endWord; w++) {
-      count = listMasks(start, end, w, tile + w * Long.SIZE, count);
-    }
-    return count;
+    return listMasks(start, tile, ((1L << endWord) - (1L << firstWord)) * BYTE_ONES);
   }
 
-  /**
-   * Lists word {@code w} of the masks of some rows, if it is not zero, and returns the new count.
-   */
-  private int listMasks(int start, int end, int w, int firstOther, int listedCount) {
+  /** Lists the nonzero masks of the block at {@code start} that {@code selection} has a bit for. */
+  private int listMasks(int start, int tile, long selection) {
     long[] source = masks;
     long[] target = listedMasks;
-    int position = 2 * listedCount;
-    for (int i = 0; i < end - start; i++) {
-      long mask = source[i * BitPlanes.TILE_WORD_COUNT + w];
-      target[position] = mask;
-      target[position + 1] = (long) rows[start + i] << 32 | firstOther;
-      position += -Long.bitCount(mask) >>> 30 & 2;
+    int position = 0;
+    for (int i = 0; i < MASK_COUNT; i += Long.SIZE) {
+      for (long rest = source[MASK_COUNT + (i >>> 6)] & selection; rest != 0; rest &= rest - 1) {
+        int index = i + Long.numberOfTrailingZeros(rest);
+        long mask = source[index];
+        target[position] = mask;
+        target[position + 1] =
+            (long) rows[start + (index >>> 3)] << 32 | (tile + (index & 7) * Long.SIZE);
+        position += -Long.bitCount(mask) >>> 30 & 2;
+      }
     }
     return position / 2;
   }

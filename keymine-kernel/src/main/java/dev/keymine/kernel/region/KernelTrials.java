@@ -91,10 +91,10 @@ final class KernelTrials {
 
   ObjIntConsumer<SearchKernel> createScoring() {
     BitPlanes planes = new BitPlanes();
-    planes.blockPlanes = new char[8 * ScalarKernel.STEP_LENGTH];
-    planes.additionEnd = 4 * ScalarKernel.STEP_LENGTH;
+    planes.blockPlanes = new char[4 * planes.additionLength];
+    planes.additionEnd = 2 * planes.additionLength;
     return (kernel, i) -> {
-      planes.ruleEnd = planes.additionEnd + (i % 4 == 1 ? 0 : 2 * ScalarKernel.STEP_LENGTH);
+      planes.ruleEnd = planes.additionEnd + (i % 4 == 1 ? 0 : 2 * planes.ruleLength);
       planes.inputEnd = planes.ruleEnd + (i % 4 == 3 ? 0 : 2 * BitPlanes.BLOCK_SIZE);
       kernel.scorePairs(
           planes, 0, BitPlanes.BLOCK_SIZE / 4, 1, 0, BitPlanes.TILE_WORD_COUNT, output);

@@ -91,7 +91,8 @@ record RoundBudget(
   private static final int STOPPED_PAIR_DIVISOR = 4;
 
   long getMaxStoppedPairCount() {
-    return Math.min(MAX_STOPPED_PAIR_COUNT, maxPendingPairCount / STOPPED_PAIR_DIVISOR / threadCount);
+    return Math.min(
+        MAX_STOPPED_PAIR_COUNT, maxPendingPairCount / STOPPED_PAIR_DIVISOR / threadCount);
   }
 
   static RoundBudget create(

@@ -5,8 +5,8 @@ import java.util.Arrays;
 
 /** The loops without vector instructions. */
 public class ScalarKernel implements SearchKernel {
-  /** The distance in {@link BitPlanes#blockPlanes} from one addition or rule to the next. */
-  static final int STEP_LENGTH = ScoreFilter.STEP_SIZE * BitPlanes.BLOCK_SIZE;
+  /** The distance in {@link BitPlanes#blockPlanes} from one input of a row to the next. */
+  static final int INPUT_LENGTH = BitPlanes.BLOCK_SIZE;
 
   @Override
   public boolean isSupported() {
@@ -76,15 +76,12 @@ public class ScalarKernel implements SearchKernel {
       long[] masks) {
     for (int row = start; row < end; row++) {
       for (int w = firstWord; w < endWord; w++) {
-        masks[row % Long.SIZE * BitPlanes.TILE_WORD_COUNT + w] =
-            scoreWord(planes, row, w, ScoreFilter.MAX_THRESHOLD - threshold);
+        long mask = scoreWord(planes, row, w, ScoreFilter.MAX_THRESHOLD - threshold);
+        int index = row * BitPlanes.TILE_WORD_COUNT + w;
+        masks[index] = mask;
+        masks[BitPlanes.MASK_COUNT + (index >>> 6)] |= (mask | -mask) >>> 63 << index;
       }
     }
-  }
-
-  /** Returns the offset of the plane of input {@code index} of the step at {@code position}. */
-  static int findPlane(char[] blockPlanes, int position, int index) {
-    return blockPlanes[position + index * BitPlanes.BLOCK_SIZE] * BitPlanes.TILE_WORD_COUNT;
   }
 
   /** Adds the weights to a bit-sliced counter of five bits, which overflows at the threshold. */
@@ -97,35 +94,63 @@ public class ScalarKernel implements SearchKernel {
     long eights = -(initialCount >> 3 & 1);
     long sixteens = -(initialCount >> 4 & 1);
     long passing = -(initialCount >> 5);
-    int input = row % BitPlanes.BLOCK_SIZE;
-    for (; input < planes.additionEnd; input += STEP_LENGTH) {
-      long first = words[findPlane(indexes, input, 0) + w];
-      long second = words[findPlane(indexes, input, 1) + w];
-      long two = words[findPlane(indexes, input, 2) + w];
-      long four = words[findPlane(indexes, input, 3) + w];
-      long carry = (first & second) | ((first ^ second) & ones);
-      ones ^= first ^ second;
-      long odd = carry ^ two;
-      carry = (carry & two) | (odd & twos);
-      twos ^= odd;
-      odd = carry ^ four;
-      carry = (carry & four) | (odd & fours);
-      fours ^= odd;
-      passing |= carry & eights & sixteens;
-      sixteens ^= carry & eights;
-      eights ^= carry;
+    int input = row;
+    for (; input < planes.additionEnd; input += planes.additionLength) {
+      long first = words[indexes[input] + w];
+      long second = words[indexes[input + INPUT_LENGTH] + w];
+      long odd = first ^ second;
+      long firstCarry = (first & second) | (odd & ones);
+      ones = ones ^ odd;
+
+      first = words[indexes[input + 2 * INPUT_LENGTH] + w];
+      second = words[indexes[input + 3 * INPUT_LENGTH] + w];
+      odd = first ^ second;
+      long secondCarry = (first & second) | (odd & ones);
+      ones = ones ^ odd;
+
+      odd = firstCarry ^ secondCarry;
+      firstCarry = (firstCarry & secondCarry) | (odd & twos);
+      twos = twos ^ odd;
+
+      first = words[indexes[input + 4 * INPUT_LENGTH] + w];
+      second = words[indexes[input + 5 * INPUT_LENGTH] + w];
+      odd = first ^ second;
+      secondCarry = (first & second) | (odd & twos);
+      twos = twos ^ odd;
+
+      odd = firstCarry ^ secondCarry;
+      firstCarry = (firstCarry & secondCarry) | (odd & fours);
+      fours = fours ^ odd;
+
+      first = words[indexes[input + 6 * INPUT_LENGTH] + w];
+      second = words[indexes[input + 7 * INPUT_LENGTH] + w];
+      odd = first ^ second;
+      secondCarry = (first & second) | (odd & twos);
+      twos = twos ^ odd;
+
+      first = words[indexes[input + 8 * INPUT_LENGTH] + w];
+      odd = first ^ secondCarry;
+      secondCarry = (first & secondCarry) | (odd & fours);
+      fours = fours ^ odd;
+
+      odd = firstCarry ^ secondCarry;
+      firstCarry = (firstCarry & secondCarry) | (odd & eights);
+      eights = eights ^ odd;
+
+      passing |= firstCarry & sixteens;
+      sixteens |= firstCarry;
     }
-    for (; input < planes.ruleEnd; input += STEP_LENGTH) {
+    for (; input < planes.ruleEnd; input += planes.ruleLength) {
       passing |=
-          words[findPlane(indexes, input, 0) + w]
-              & words[findPlane(indexes, input, 1) + w]
-              & words[findPlane(indexes, input, 2) + w]
-              & ~words[findPlane(indexes, input, 3) + w];
+          words[indexes[input] + w]
+              & words[indexes[input + INPUT_LENGTH] + w]
+              & words[indexes[input + 2 * INPUT_LENGTH] + w]
+              & ~words[indexes[input + 3 * INPUT_LENGTH] + w];
     }
-    for (; input < planes.inputEnd; input += BitPlanes.BLOCK_SIZE) {
-      passing &= ~words[findPlane(indexes, input, 0) + w];
+    for (; input < planes.inputEnd; input += planes.exclusionLength) {
+      passing &= ~words[indexes[input] + w];
     }
-    return passing & words[BitPlanes.FULL_PLANE * BitPlanes.TILE_WORD_COUNT + w];
+    return passing & words[BitPlanes.FULL_PLANE + w];
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.keymine.kernel.region;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,11 +19,22 @@ final class ScoreFilter {
   static final int MAX_THRESHOLD = 32;
   static final int MAX_RULE_LHS_SIZE = 3;
 
-  /** The weights of the inputs of one addition. */
-  private static final int[] INPUT_WEIGHTS = {1, 1, 2, 4};
+  /** The weights of the inputs of one addition, which takes eight full adders. */
+  private static final int[] INPUT_WEIGHTS = {1, 1, 1, 1, 2, 2, 2, 2, 4};
 
   /** The inputs of an addition, and those of a rule. */
-  static final int STEP_SIZE = 4;
+  static final int ADDITION_SIZE = 9;
+
+  static final int RULE_SIZE = MAX_RULE_LHS_SIZE + 1;
+
+  /** The range of the selectivities that a weight of 1 may stand for, in bits. */
+  private static final double MIN_UNIT_BITS = 0.7;
+
+  private static final double MAX_UNIT_BITS = 4;
+  private static final double UNIT_GROWTH = 1.07;
+
+  /** What the pairs cost that pass by the weights' relative squared error, in additions. */
+  private static final double ERROR_COST = 24;
 
   /** The inputs on which no pair agrees, and on which all do. */
   static final int NO_PAIRS = -2;
@@ -75,20 +87,8 @@ final class ScoreFilter {
     this.threshold = threshold;
     this.rareRhs = rareRhs;
     List<Integer> indexes = new ArrayList<>();
-    int[] remaining = weights.clone();
-    for (boolean done = false; !done; ) {
-      int[] step = new int[STEP_SIZE];
-      for (int i = STEP_SIZE - 1; i >= 0; i--) {
-        int index = findAddend(remaining, INPUT_WEIGHTS[i]);
-        step[i] = index < 0 ? NO_PAIRS : addSource(columns[index], /* exact= */ false);
-        if (index >= 0) {
-          remaining[index] -= INPUT_WEIGHTS[i];
-        }
-      }
-      for (int input : step) {
-        indexes.add(input);
-      }
-      done = findAddend(remaining, 1) < 0;
+    for (int index : listAddends(weights)) {
+      indexes.add(index < 0 ? NO_PAIRS : addSource(columns[index], /* exact= */ false));
     }
     additionEnd = indexes.size();
     for (Rule rule : rules) {
@@ -115,6 +115,59 @@ final class ScoreFilter {
   /** Returns the lowest threshold of any RHS. */
   int getMinThreshold() {
     return rareRhs.isEmpty() ? threshold : rareRhs.getFirst().threshold;
+  }
+
+  /**
+   * Returns weights that are about proportional to the selectivities {@code bits}, and take few
+   * additions. Any weights are correct, since the thresholds are derived from them.
+   */
+  static int[] chooseWeights(double[] bits) {
+    double totalSquare = Arrays.stream(bits).map(value -> value * value).sum();
+    int[] best = new int[bits.length];
+    double bestCost = Double.POSITIVE_INFINITY;
+    for (double unit = MIN_UNIT_BITS; unit < MAX_UNIT_BITS; unit *= UNIT_GROWTH) {
+      for (boolean isSingleInput : new boolean[] {true, false}) {
+        int[] weights = new int[bits.length];
+        double squaredError = 0;
+        for (int i = 0; i < bits.length; i++) {
+          weights[i] = roundWeight(bits[i] / unit, isSingleInput);
+          squaredError += Math.pow(bits[i] - unit * weights[i], 2);
+        }
+
+        double cost =
+            (double) listAddends(weights).size() / ADDITION_SIZE
+                + ERROR_COST * squaredError / totalSquare;
+        if (cost < bestCost) {
+          best = weights;
+          bestCost = cost;
+        }
+      }
+    }
+    return best;
+  }
+
+  private static int roundWeight(double weight, boolean isSingleInput) {
+    return Math.clamp(
+        isSingleInput && weight > 2 ? 2 * Math.round(weight / 2) : Math.round(weight),
+        0,
+        isSingleInput ? INPUT_WEIGHTS[ADDITION_SIZE - 1] : MAX_WEIGHT);
+  }
+
+  /** Returns the inputs of at least one addition, each as an index in {@code weights} or -1. */
+  private static List<Integer> listAddends(int[] weights) {
+    List<Integer> indexes = new ArrayList<>();
+    int[] remaining = weights.clone();
+    do {
+      int start = indexes.size();
+      for (int i = ADDITION_SIZE - 1; i >= 0; i--) {
+        int index = findAddend(remaining, INPUT_WEIGHTS[i]);
+        indexes.add(start, index);
+        if (index >= 0) {
+          remaining[index] -= INPUT_WEIGHTS[i];
+        }
+      }
+    } while (findAddend(remaining, 1) >= 0);
+    return indexes;
   }
 
   /** Returns a weight that has the bit {@code inputWeight}, or else the largest above it, or -1. */

@@ -188,9 +188,8 @@ final class ScreenPlanner {
     sample.selectRegion(region);
     double[] bits = assumeColumns(layout);
     int[] weights =
-        Arrays.stream(columns.toArray())
-            .map(column -> Math.clamp(Math.round(bits[column]), 0, ScoreFilter.MAX_WEIGHT))
-            .toArray();
+        ScoreFilter.chooseWeights(
+            Arrays.stream(columns.toArray()).mapToDouble(column -> bits[column]).toArray());
     ThresholdPlanner thresholds =
         new ThresholdPlanner(sample, closures, region, listCodedColumns(), columns, weights);
     long[] openRhs = table.tabulateOpenRhs(refuters, columns, region.rhs(), 0);

@@ -41,8 +41,11 @@ public interface SearchKernel {
   /**
    * Writes, for each row from {@code start} to {@code end}, the words from {@code firstWord} to
    * {@code endWord} of the rows of the tile with which it passes the filter of {@code planes}. Word
-   * {@code w} of a row is {@code masks[row % 64 * BitPlanes.TILE_WORD_COUNT + w]}, and its other
-   * words may be overwritten.
+   * {@code w} of a row is {@code masks[row * BitPlanes.TILE_WORD_COUNT + w]}, and its other words
+   * may be overwritten. It also sets the bit of each nonzero word; see {@link
+   * BitPlanes#MASK_COUNT}.
+   *
+   * @param start like {@code end}, an index in the block
    */
   void scorePairs(
       BitPlanes planes,

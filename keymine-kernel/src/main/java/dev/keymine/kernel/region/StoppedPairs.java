@@ -8,7 +8,7 @@ import java.util.Arrays;
  */
 final class StoppedPairs {
   /** A small tree still grows with each check, so its pairs are handed over sooner. */
-  private static final int PAIRS_PER_NODE = 8;
+  private static final long PAIRS_PER_NODE = 8;
 
   private final RoundState round;
   private final PairChecker checker;
@@ -80,7 +80,8 @@ final class StoppedPairs {
     }
     pairs.size += count;
 
-    if (pairs.size >= Math.min(round.budget.getMaxStoppedPairCount(), PAIRS_PER_NODE * nodeCapacity)) {
+    if (pairs.size
+        >= Math.min(round.budget.getMaxStoppedPairCount(), PAIRS_PER_NODE * nodeCapacity)) {
       flushPairs();
     }
   }

@@ -254,7 +254,7 @@ final class ThresholdPlanner {
   private double estimateCost(int candidate) {
     double cost = passCounts[candidate];
     for (FoundRule rule : rules) {
-      cost += rule.score < candidate ? rule.passCount + ScoreFilter.STEP_SIZE * INPUT_COST : 0;
+      cost += rule.score < candidate ? rule.passCount + ScoreFilter.RULE_SIZE * INPUT_COST : 0;
     }
     return cost;
   }
@@ -275,7 +275,7 @@ final class ThresholdPlanner {
     for (int column : region.excluded().intersect(coded).toArray()) {
       if (chosen.size() < MAX_EXCLUDED_COUNT
           && passing.stream().filter(index -> sample.agreesOn(index, column)).count()
-              > Math.max(ScoreFilter.STEP_SIZE, passing.size() / RULE_PASS_DIVISOR)) {
+              > Math.max(ScoreFilter.RULE_SIZE, passing.size() / RULE_PASS_DIVISOR)) {
         chosen = chosen.with(column);
         passing.removeIf(index -> sample.agreesOn(index, column));
       }

@@ -168,7 +168,9 @@ final class VectorKernel extends ScalarKernel {
   }
 
   private static void scoreWords(
-      BitPlanes planes, int start, int end, int w, long initialCount, long[] masks) {
+      BitPlanes planes, int start, int end, int word, long initialCount, long[] masks) {
+    // A constant if one vector holds a plane.
+    int w = word & (BitPlanes.TILE_WORD_COUNT - LANE_COUNT);
     long[] words = planes.words;
     char[] indexes = planes.blockPlanes;
     for (int row = start; row < end; row++) {
@@ -178,44 +180,70 @@ final class VectorKernel extends ScalarKernel {
       LongVector eights = LongVector.broadcast(WORDS, -(initialCount >> 3 & 1));
       LongVector sixteens = LongVector.broadcast(WORDS, -(initialCount >> 4 & 1));
       LongVector passing = LongVector.broadcast(WORDS, -(initialCount >> 5));
-      int input = row % BitPlanes.BLOCK_SIZE;
-      for (; input < planes.additionEnd; input += STEP_LENGTH) {
-        LongVector first = LongVector.fromArray(WORDS, words, findPlane(indexes, input, 0) + w);
-        LongVector second = LongVector.fromArray(WORDS, words, findPlane(indexes, input, 1) + w);
-        LongVector two = LongVector.fromArray(WORDS, words, findPlane(indexes, input, 2) + w);
-        LongVector four = LongVector.fromArray(WORDS, words, findPlane(indexes, input, 3) + w);
+      int input = row;
+      for (; input < planes.additionEnd; input += planes.additionLength) {
+        LongVector first = LongVector.fromArray(WORDS, words, indexes[input] + w);
+        LongVector second = LongVector.fromArray(WORDS, words, indexes[input + INPUT_LENGTH] + w);
         LongVector odd = first.lanewise(VectorOperators.XOR, second);
-        LongVector carry = first.and(second).or(odd.and(ones));
+        LongVector firstCarry = first.and(second).or(odd.and(ones));
         ones = ones.lanewise(VectorOperators.XOR, odd);
-        odd = carry.lanewise(VectorOperators.XOR, two);
-        carry = carry.and(two).or(odd.and(twos));
+
+        first = LongVector.fromArray(WORDS, words, indexes[input + 2 * INPUT_LENGTH] + w);
+        second = LongVector.fromArray(WORDS, words, indexes[input + 3 * INPUT_LENGTH] + w);
+        odd = first.lanewise(VectorOperators.XOR, second);
+        LongVector secondCarry = first.and(second).or(odd.and(ones));
+        ones = ones.lanewise(VectorOperators.XOR, odd);
+
+        odd = firstCarry.lanewise(VectorOperators.XOR, secondCarry);
+        firstCarry = firstCarry.and(secondCarry).or(odd.and(twos));
         twos = twos.lanewise(VectorOperators.XOR, odd);
-        odd = carry.lanewise(VectorOperators.XOR, four);
-        carry = carry.and(four).or(odd.and(fours));
+
+        first = LongVector.fromArray(WORDS, words, indexes[input + 4 * INPUT_LENGTH] + w);
+        second = LongVector.fromArray(WORDS, words, indexes[input + 5 * INPUT_LENGTH] + w);
+        odd = first.lanewise(VectorOperators.XOR, second);
+        secondCarry = first.and(second).or(odd.and(twos));
+        twos = twos.lanewise(VectorOperators.XOR, odd);
+
+        odd = firstCarry.lanewise(VectorOperators.XOR, secondCarry);
+        firstCarry = firstCarry.and(secondCarry).or(odd.and(fours));
         fours = fours.lanewise(VectorOperators.XOR, odd);
-        LongVector highCarry = carry.and(eights);
-        eights = eights.lanewise(VectorOperators.XOR, carry);
-        passing = passing.or(highCarry.and(sixteens));
-        sixteens = sixteens.lanewise(VectorOperators.XOR, highCarry);
+
+        first = LongVector.fromArray(WORDS, words, indexes[input + 6 * INPUT_LENGTH] + w);
+        second = LongVector.fromArray(WORDS, words, indexes[input + 7 * INPUT_LENGTH] + w);
+        odd = first.lanewise(VectorOperators.XOR, second);
+        secondCarry = first.and(second).or(odd.and(twos));
+        twos = twos.lanewise(VectorOperators.XOR, odd);
+
+        first = LongVector.fromArray(WORDS, words, indexes[input + 8 * INPUT_LENGTH] + w);
+        odd = first.lanewise(VectorOperators.XOR, secondCarry);
+        secondCarry = first.and(secondCarry).or(odd.and(fours));
+        fours = fours.lanewise(VectorOperators.XOR, odd);
+
+        odd = firstCarry.lanewise(VectorOperators.XOR, secondCarry);
+        firstCarry = firstCarry.and(secondCarry).or(odd.and(eights));
+        eights = eights.lanewise(VectorOperators.XOR, odd);
+
+        passing = passing.or(firstCarry.and(sixteens));
+        sixteens = sixteens.or(firstCarry);
       }
-      for (; input < planes.ruleEnd; input += STEP_LENGTH) {
-        LongVector rhs = LongVector.fromArray(WORDS, words, findPlane(indexes, input, 3) + w);
+      for (; input < planes.ruleEnd; input += planes.ruleLength) {
+        LongVector rhs = LongVector.fromArray(WORDS, words, indexes[input + 3 * INPUT_LENGTH] + w);
         passing =
-            LongVector.fromArray(WORDS, words, findPlane(indexes, input, 0) + w)
-                .and(LongVector.fromArray(WORDS, words, findPlane(indexes, input, 1) + w))
-                .and(LongVector.fromArray(WORDS, words, findPlane(indexes, input, 2) + w))
+            LongVector.fromArray(WORDS, words, indexes[input] + w)
+                .and(LongVector.fromArray(WORDS, words, indexes[input + INPUT_LENGTH] + w))
+                .and(LongVector.fromArray(WORDS, words, indexes[input + 2 * INPUT_LENGTH] + w))
                 .and(rhs.lanewise(VectorOperators.XOR, -1L))
                 .or(passing);
       }
-      for (; input < planes.inputEnd; input += BitPlanes.BLOCK_SIZE) {
-        LongVector excluded = LongVector.fromArray(WORDS, words, findPlane(indexes, input, 0) + w);
+      for (; input < planes.inputEnd; input += planes.exclusionLength) {
+        LongVector excluded = LongVector.fromArray(WORDS, words, indexes[input] + w);
         passing = passing.and(excluded.lanewise(VectorOperators.XOR, -1L));
       }
-      passing
-          .and(
-              LongVector.fromArray(
-                  WORDS, words, BitPlanes.FULL_PLANE * BitPlanes.TILE_WORD_COUNT + w))
-          .intoArray(masks, row % Long.SIZE * BitPlanes.TILE_WORD_COUNT + w);
+      passing = passing.and(LongVector.fromArray(WORDS, words, BitPlanes.FULL_PLANE + w));
+      int index = row * BitPlanes.TILE_WORD_COUNT + w;
+      passing.intoArray(masks, index);
+      masks[BitPlanes.MASK_COUNT + (index >>> 6)] |=
+          passing.compare(VectorOperators.NE, 0).toLong() << index;
     }
   }
 
