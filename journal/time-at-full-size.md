@@ -1,0 +1,53 @@
+# Where the time goes at full size
+
+## Question
+
+The pull exchange has run on 32 machines, where it left the cores 45% idle. What limits it on 200: the cores, the links, the driver, or the largest groups?
+The cover and the groups grow with the whole table, while a machine's rows do not, so fewer machines cannot show it.
+
+## Build d480c5fc
+
+4 billion rows of `natural` seed 6101, on 200 AMD EPYC VMs of 4 cores with AVX-512 and TLS, one coordinator, cold page caches, one run. 50 analysts' jobs arrived at 340 s.
+It took **1,096 s** from `snapshot create` to `complete`, and gave the checksum of release 0.4.0, which took 2,583 s on other machines of that size. Levels 0 to 4 were stored at 250 s.
+The search took 94 µs of CPU time a row, and the job shuffled 2,540 B a row.
+
+| Limit | Seconds | How it is counted |
+|---|---|---|
+| This build's work on busy cores | 670 | 498,000 core-seconds of user, kernel and tunnel time, on the 93% of 800 cores that the hosts left |
+| This build's bytes on busy links | 500 | 11.1 TB with the copies, at the 110 MB/s a machine that plain TCP reaches among 200 |
+| The method on this hardware, estimated | 180 | 25 s to read and encode. Then 19 pivots of 45 B a row at 110 MB/s, which hide 100 s of CPU time: 4,200 operations a row at 8 cycles, and 10 ns a byte |
+
+[`bin/summarize-trace`](../docs/benchmarks.md#where-the-time-goes) made the next table from the logs of the 199 workers without the driver. Times are seconds after the start: when 50%, 90% and all of the workers had done their last
+work of the phase. The shares are those of all cores' time up to the 90%. *Sending* is the kernel's and the tunnel's time, and *host* what the hypervisor took. Idle cores wait for agree sets, for the rows of a task, for a serial part
+of a task, or have no task.
+
+| Phase | Start | 50% | 90% | Last | End | Computing | Sending | Host | Disk | Sets | Rows | Serial | No task | MB/s | Why the last were last, or what all waited for |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Snapshot | 0 | 9 | 11 | 23 | 24 | 62% | 3% | 2% | 0% | | | | 33% | 0 | A slow machine, whose host took 26% of its time later in the job |
+| Encode | 24 | 63 | 64 | 65 | 65 | 23% | 14% | 6% | 0% | | | | 56% | 42 | Others: the dictionaries' steps end at barriers |
+| Seed, level 1 | 65 | 105 | 105 | 105 | 105 | 17% | 22% | 9% | 0% | | | | 51% | 75 | Others: serial checks, on links that also carry the rows' two copies |
+| Real rules | 105 | 141 | 142 | 142 | 142 | 25% | 19% | 9% | 0% | 0% | 20% | 0% | 26% | 75 | Others, and the same copies |
+| Probes, near rules | 142 | 152 | 153 | 153 | 153 | 18% | 6% | 5% | 0% | 0% | 0% | 0% | 72% | 15 | The driver's serial steps |
+| Levels 2 to 4 | 153 | 247 | 248 | 249 | 250 | 36% | 18% | 8% | 0% | 0% | 11% | 0% | 27% | 90 | The links, and trial shuffles on 13 to 88 reducers |
+| Light values | 250 | 699 | 699 | 699 | 699 | 69% | 14% | 7% | 0% | 0% | 5% | 1% | 3% | 59 | Busy. For 20 s nearly all waited for rows, probably of one holder |
+| Cells | 699 | 1,060 | 1,061 | 1,067 | 1,067 | 27% | 11% | 6% | 0% | 1% | 12% | 6% | 37% | 35 | The driver, whose cores were full with plans and selections |
+| Enumerate | 1,067 | 1,078 | 1,079 | 1,080 | 1,080 | 10% | 4% | 4% | 0% | | | | 82% | 7 | Few regions at the start |
+| Rank, store | 1,080 | 1,081 | 1,081 | 1,082 | 1,096 | 29% | 4% | 4% | 0% | | | | 63% | 0 | One link carries the result's 856 MB to the coordinator |
+
+The activities name a wait only for stages. In the first three phases, a wait for dictionaries or fingerprints counts as no task.
+
+| Requests | Typical | Slowest 1% |
+|---|---|---|
+| 213,000 tasks of the regions, from their start to the reply | 0.63 s | 9.5 s; the slowest took 84 s |
+| Their pulls of rows | 0.32 s | 2.3 s; the slowest took 31 s |
+| 50 analysts' jobs, all exact | 7.8 s | 30.6 s, the slowest; the p95 is 21.8 s |
+
+**Only the snapshot has a long tail.** The queue makes all workers end each phase together, although one lost 39% of its time to its host; it received half the usual bytes.
+The time above the first limit is coordination: 250 s of serial steps before the pivots, and 370 s of cells on cores that were mostly idle.
+
+| Seen | Measure |
+|---|---|
+| The light values are bound by the cores, and not by the links as on 32 machines. In a worker's profile, copying groups into whole bytes has 14 to 17%, scoring 15 to 21%, and selecting from feeds of up to 9 million sets 13% | Less work in the kernel |
+| The last pivots have 13 to 100 values, all heavy. Their 187 cells took 187 scans and 364 stages, of which most differed only in the value | [Cells with one plan share their stages](sibling-cells.md) |
+| For each of them, the driver selected from 17 million sets, of which at most 180,000 mattered | [A cover for each region with cells](sibling-cells.md) |
+| Each commit of a task counted all blocks of the cover several times. That took 90% of one thread, behind which the commits of all stages waited | Count only when the runs change |
