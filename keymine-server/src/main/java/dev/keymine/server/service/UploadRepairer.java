@@ -1,7 +1,6 @@
 package dev.keymine.server.service;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.api.snapshot.Upload;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
@@ -40,13 +39,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the copies of uploads and spools that are missing, corrupt or on a dead worker. Only
- * {@link #changeCopies} may be called by another thread.
+ * Replaces the copies of uploads and spools that are missing, corrupt or on a dead worker. The
+ * spools of a snapshot are repaired concurrently. Only {@link #changeCopies} may be called by
+ * another thread.
  */
 final class UploadRepairer {
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(3);
@@ -63,6 +65,9 @@ final class UploadRepairer {
   private static final Duration READ_RETRY_INTERVAL = Duration.ofSeconds(5);
 
   private static final long RETRY_BYTES_PER_SECOND = 8 << 20;
+
+  /** Also limited to one for each live worker, so that no disk is shared by many. */
+  private static final int MAX_CONCURRENT_REPAIR_COUNT = 16;
 
   private static final System.Logger LOGGER = System.getLogger(UploadRepairer.class.getName());
 
@@ -95,14 +100,18 @@ final class UploadRepairer {
   /** The uploads whose copies another thread has changed since the current round began. */
   private final Set<String> changedIds = ConcurrentHashMap.newKeySet();
 
-  private final Map<Copy, Verification> verifications = new HashMap<>();
-  private final Map<String, Long> absenceStartNanos = new HashMap<>();
+  private final Map<Copy, Verification> verifications = new ConcurrentHashMap<>();
+  private final Map<String, Long> absenceStartNanos = new ConcurrentHashMap<>();
 
   /** The replies of the current round, by worker id and upload id; empty without a reply. */
-  private final Map<String, Optional<Map<String, StoredUpload>>> listings = new HashMap<>();
+  private final Map<String, Optional<Map<String, StoredUpload>>> listings =
+      new ConcurrentHashMap<>();
+
+  /** Held while {@link #listings} has entries whose replies are pending. */
+  private final Semaphore listingPermit = new Semaphore(1);
 
   /** The workers with a timeout in the current round, which waits for none of them again. */
-  private final Set<String> timedOutIds = new HashSet<>();
+  private final Set<String> timedOutIds = ConcurrentHashMap.newKeySet();
 
   UploadRepairer(
       ClusterState state,
@@ -128,6 +137,10 @@ final class UploadRepairer {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } catch (KeymineException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
     }
   }
 
@@ -170,6 +183,11 @@ final class UploadRepairer {
       if (!changedIds.contains(upload.id())) {
         repairUpload(stored.view().snapshot(), shardIndex, upload, stored.restoredFile());
       }
+    } catch (KeymineException e) {
+      LOGGER.log(
+          Level.WARNING,
+          "snapshot=%s: cannot check or replace its copies: %s"
+              .formatted(stored.view().snapshot().name(), e.getMessage()));
     } finally {
       unlockUpload(upload.id());
     }
@@ -180,19 +198,15 @@ final class UploadRepairer {
     listings.clear();
     timedOutIds.clear();
     verifications.values().removeIf(each -> System.nanoTime() - each.expireNanos() > 0);
+    int concurrency =
+        Math.clamp(placement.listLiveWorkers().size(), 1, MAX_CONCURRENT_REPAIR_COUNT);
     for (SnapshotRecord stored : state.listSnapshotRecords()) {
-      SnapshotView view = stored.view();
-      List<Upload> uploads = view.listUploads();
-      for (int i = 0; i < uploads.size() && !Thread.currentThread().isInterrupted(); i++) {
-        try {
-          repairUnlessChanged(stored, i, uploads.get(i));
-        } catch (KeymineException e) {
-          LOGGER.log(
-              Level.WARNING,
-              "snapshot=%s: cannot check or replace its copies: %s"
-                  .formatted(view.snapshot().name(), e.getMessage()));
-        }
-      }
+      Futures.throwIfInterrupted();
+      List<Upload> uploads = stored.view().listUploads();
+      Futures.runForEach(
+          IntStream.range(0, uploads.size()).boxed().toList(),
+          concurrency,
+          index -> repairUnlessChanged(stored, index, uploads.get(index)));
     }
   }
 
@@ -443,6 +457,10 @@ final class UploadRepairer {
 
   /** Asks the workers at once, so that their timeouts overlap. */
   private void fetchListings(List<String> workerIds) {
+    Futures.runWithPermits(listingPermit, 1, () -> fetchMissingListings(workerIds));
+  }
+
+  private void fetchMissingListings(List<String> workerIds) {
     long startNanos = System.nanoTime();
     Map<String, Future<ListUploads.Reply>> replies = new HashMap<>();
     for (String workerId : workerIds) {
