@@ -196,13 +196,63 @@ abstract class DatabaseEqualityContract {
   }
 
   @Test
-  void comparesCollatedTextWithALiteralOnlyAsDeclaredBytes() {
-    String table = createTable(getCaseInsensitiveType(), "'Bonn'|'BONN'|'Bonn'");
-    assertThat(runCommand("violations", table, "--lhs", "v", "--rule-where", "v = 'Bonn'").error())
-        .contains("has the collation", "--column-type v=text");
+  void selectsCollatedTextAsTheDatabaseDoes() {
+    String table =
+        createTable(
+            getCaseInsensitiveType(), "'Bonn'|'BONN'|'Bonn'|'Bönn'|'bonn '|'Ulm'|'ULM'|NULL");
+    for (String condition :
+        List.of("v = 'bOnn'", "v <> 'Bonn'", "v IN ('ulm', 'Bonn  ')", "v IS NOT NULL")) {
+      List<String> expectedIds =
+          shards
+              .getServer(0)
+              .queryRows("SELECT id FROM %s_all WHERE %s ORDER BY id".formatted(table, condition));
+      assertThat(listGroups(table, "", "--rhs", "id", "--rule-where", condition))
+          .as(condition)
+          .containsExactly(String.join(",", expectedIds));
+    }
+    for (String condition : List.of("v = 'Bönn'", "v < 'C'", "v = 1")) {
+      assertThat(runCommand("violations", table, "--lhs", "v", "--rule-where", condition).error())
+          .contains("has the collation", "--column-type v=text");
+    }
+    assertThat(runCommand("violations", table, "--lhs", "v", "--keep-by", "v").error())
+        .contains("has the collation");
     assertThat(listGroups(table, "v", "--rule-where", "v = 'Bonn'", "--column-type", "v=text"))
         .containsExactly("0,2");
-    assertThat(listGroups(table, "v", "--rule-where", "v IS NOT NULL")).containsExactly("0,1,2");
+  }
+
+  @Test
+  void joinsCollatedTextAsTheDatabaseDoes() {
+    String type = getCaseInsensitiveType();
+    String left =
+        createTable(type, "'Bonn'|'BONN'|'Bönn'|'bonn '|'Ulm'|'Омск'|'中'|'丮'|NULL") + "_all";
+    String right = createTable(type, "'bonn'|'ОМСК'|'中'|'Kiel'") + "_all";
+    DatabaseServer server = shards.getServer(0);
+    String url = server.getUrl() + "?table=";
+    long joinedCount =
+        server.queryNumber(
+            "SELECT count(*) FROM %s a, %s b WHERE a.v = b.v".formatted(left, right));
+    assertThat(
+            CommandResult.runCommand(Map.of(), "join", url + left, url + right, "--on", "v")
+                .assertSuccess())
+        .contains("Inner join: " + joinedCount + " rows", "bonn", "омск", "kiel");
+    List<String> orphanIds =
+        server.queryRows(
+            "SELECT id FROM %s WHERE v NOT IN (SELECT v FROM %s) ORDER BY id"
+                .formatted(left, right));
+    assertThat(
+            parseGroups(
+                CommandResult.runCommand(
+                    Map.of(), "violations", url + left, "--lhs", "v", "--references", url + right)))
+        .containsExactly(String.join(",", orphanIds));
+    assertThat(
+            CommandResult.runCommand(
+                    Map.of(), "foreign-keys", url + left, url + right, "--max-error", "90%")
+                .assertSuccess())
+        .contains("(v)");
+    assertThat(
+            CommandResult.runCommand(Map.of(), "join", url + left, url + right, "--on", "v=id")
+                .error())
+        .contains("has the collation", "the other side");
   }
 
   @Test

@@ -150,6 +150,9 @@ class MySqlEqualityTest extends DatabaseEqualityContract {
         arguments("varchar(5) COLLATE utf8mb4_bin", texts),
         arguments("binary(3)", "''|'a'|'a '|'A'|X'6100'"),
         arguments("varbinary(3)", "''|'a'|'a '|'A'|X'6100'"),
+        arguments(
+            "longblob",
+            "REPEAT('a', 250)|REPEAT('a', 251)|REPEAT('a', 65535)|REPEAT('a', 65536)|REPEAT('b', 65536)"),
         arguments("blob", "''|X'00'|X'ff'|X'fe'"),
         arguments("enum('low', 'it''s', 'high')", "'low'|'LOW'|'it''s'|'none'"));
   }

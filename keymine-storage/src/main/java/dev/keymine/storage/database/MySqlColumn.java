@@ -4,19 +4,20 @@ import dev.keymine.storage.database.TableLayout.Column;
 import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DataType.Kind;
 import dev.keymine.storage.spi.DatabaseSource;
-import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spool.SpoolWriter;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.Month;
 import java.time.Year;
+import java.time.format.DateTimeFormatter;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -39,13 +40,12 @@ record MySqlColumn(
           "(?<family>\\w+)(?:\\((?<precision>\\d+)(?:,(?<scale>\\d+))?\\))?.*", Pattern.DOTALL);
   private static final Pattern ENUM_MEMBER = Pattern.compile("'((?:[^']|'')*+)'");
   private static final long MICROSECONDS_PER_SECOND = 1_000_000;
+  private static final long MICROSECONDS_PER_DAY = TimeUnit.DAYS.toMicros(1);
 
-  /** Temporal values are read as text, since the driver would change a zero or an invalid date. */
   private static final String AS_TEXT = "CAST(%s AS CHAR)";
 
   enum Encoding {
     INTEGER,
-    UNSIGNED_INTEGER,
     FLOAT,
     DOUBLE,
     DECIMAL,
@@ -87,11 +87,10 @@ record MySqlColumn(
       case "year" -> select(column, DataType.INT64, "CAST(%s AS SIGNED)", Encoding.INTEGER);
       case "bigint" ->
           column.sqlType().contains("unsigned")
-              ? select(column, DataType.of(Kind.UINT64), "%s", Encoding.UNSIGNED_INTEGER)
+              ? select(column, DataType.of(Kind.UINT64), "%s", Encoding.INTEGER)
               : select(column, DataType.INT64, "%s", Encoding.INTEGER);
       case "bit" ->
-          select(
-              column, DataType.of(Kind.UINT64), "CAST(%s AS UNSIGNED)", Encoding.UNSIGNED_INTEGER);
+          select(column, DataType.of(Kind.UINT64), "CAST(%s AS UNSIGNED)", Encoding.INTEGER);
       case "float" -> select(column, DataType.of(Kind.FLOAT), "%s", Encoding.FLOAT);
       case "double" -> select(column, DataType.DOUBLE, "%s", Encoding.DOUBLE);
       case "decimal" ->
@@ -103,12 +102,12 @@ record MySqlColumn(
                   Integer.parseInt(type.group("scale"))),
               "%s",
               Encoding.DECIMAL);
-      case "date" -> select(column, DataType.of(Kind.DATE), AS_TEXT, Encoding.DATE);
+      case "date" -> select(column, DataType.of(Kind.DATE), "%s", Encoding.DATE);
       case "datetime" ->
-          select(column, DataType.ofMicroseconds(Kind.TIMESTAMP), AS_TEXT, Encoding.DATE);
+          select(column, DataType.ofMicroseconds(Kind.TIMESTAMP), "%s", Encoding.DATE);
       case "timestamp" ->
-          select(column, DataType.ofMicroseconds(Kind.TIMESTAMP_UTC), AS_TEXT, Encoding.DATE);
-      case "time" -> select(column, DataType.ofMicroseconds(Kind.DURATION), AS_TEXT, Encoding.TIME);
+          select(column, DataType.ofMicroseconds(Kind.TIMESTAMP_UTC), "%s", Encoding.DATE);
+      case "time" -> select(column, DataType.ofMicroseconds(Kind.DURATION), "%s", Encoding.TIME);
       case "binary", "varbinary", "tinyblob", "blob", "mediumblob", "longblob" ->
           select(column, DataType.of(Kind.BINARY), "%s", Encoding.BYTES);
       case "uuid" -> select(column, DataType.of(Kind.UUID), AS_TEXT, Encoding.UUID);
@@ -143,13 +142,10 @@ record MySqlColumn(
           collation.name().startsWith("latin1") ? text : "CAST(" + text + " AS BINARY)",
           Encoding.BYTES);
     }
-    // The two servers may give a collation of one name different weights.
-    String declaredType =
-        TableSchema.COLLATION_PREFIX + collation.name() + (isMariaDb ? " of MariaDB" : "");
     String name = MySqlShard.quoteIdentifier(column.name());
     return new MySqlColumn(
-        Column.ofText(column.name(), column.sqlType(), declaredType),
-        name + ", WEIGHT_STRING(" + name + ")",
+        Column.ofText(column.name(), column.sqlType(), collation.formatDeclaredType(isMariaDb)),
+        name + ", " + collation.formatWeights(name),
         Encoding.BYTES,
         collation);
   }
@@ -186,118 +182,92 @@ record MySqlColumn(
         null);
   }
 
-  /**
-   * Adds the field {@code number} of {@code row} to the column {@code index}, and returns how many
-   * fields it has used.
-   */
-  int copyValue(ResultSet row, int number, int index, SpoolWriter writer) throws SQLException {
-    boolean hasValue =
-        switch (encoding) {
-          case INTEGER, FLOAT, DOUBLE -> copyPrimitive(row, number, index, writer);
-          case UNSIGNED_INTEGER, DECIMAL -> copyDecimal(row.getBigDecimal(number), index, writer);
-          case DATE, TIME, UUID, BYTES -> copyBytes(row.getBytes(number), index, writer);
-        };
-    if (!hasValue) {
+  /** Moves the next value of {@code row} to the column {@code index} of {@code writer}. */
+  void copyValue(MySqlRow row, int index, SpoolWriter writer) throws SQLException {
+    if (!row.readField()) {
       writer.addNull(index);
-    } else if (collation != null) {
-      byte[] weights = row.getBytes(number + 1);
-      if (weights == null) {
-        throw new SQLException(
-            "column '"
-                + column.name()
-                + "' has a value whose collation weights exceed max_allowed_packet");
+      if (collation != null) {
+        var _ = row.readField();
       }
-      writer.addEqualityKey(index, weights, 0, collation.measureKey(weights));
-    }
-    return collation == null ? 1 : 2;
-  }
-
-  private boolean copyPrimitive(ResultSet row, int number, int index, SpoolWriter writer)
-      throws SQLException {
-    long bits =
-        switch (encoding) {
-          case FLOAT -> SpoolWriter.convertFloat(row.getFloat(number));
-          case DOUBLE -> SpoolWriter.convertDouble(row.getDouble(number));
-          default -> row.getLong(number);
-        };
-    if (row.wasNull()) {
-      return false;
-    }
-    writer.addLong(index, bits);
-    return true;
-  }
-
-  private boolean copyDecimal(@Nullable BigDecimal value, int index, SpoolWriter writer) {
-    if (value != null && encoding == Encoding.DECIMAL) {
-      writer.addDecimal(index, value, column.type());
-    } else if (value != null) {
-      writer.addLong(index, value.longValue());
-    }
-    return value != null;
-  }
-
-  private boolean copyBytes(byte @Nullable [] value, int index, SpoolWriter writer) {
-    if (value == null) {
-      return false;
+      return;
     }
     switch (encoding) {
-      case DATE -> convertDate(value, index, writer);
+      case INTEGER -> writer.addLong(index, row.getInteger());
+      case FLOAT, DOUBLE -> writer.addLong(index, convertFloatingPoint(row));
+      case DECIMAL -> copyDecimal(row, index, writer);
+      case DATE -> copyDate(row, index, writer);
       case TIME -> {
-        boolean isNegative = value[0] == '-';
-        long microseconds = parseClock(value, isNegative ? 1 : 0);
-        writer.addLong(index, isNegative ? -microseconds : microseconds);
+        // A sign, the days, and a time of day.
+        long microseconds = TimeUnit.DAYS.toMicros(row.getUnsigned(1, 4)) + convertClock(row, 5);
+        writer.addLong(index, row.getUnsigned(0, 1) == 0 ? microseconds : -microseconds);
       }
       case UUID -> {
-        byte[] bytes =
-            HexFormat.of().parseHex(new String(value, StandardCharsets.US_ASCII).replace("-", ""));
+        byte[] bytes = HexFormat.of().parseHex(decodeAscii(row).replace("-", ""));
         writer.addBytes(index, bytes, 0, bytes.length);
       }
-      default -> writer.addBytes(index, value, 0, value.length);
+      case BYTES -> writer.addBytes(index, row.data, row.start, row.length);
     }
-    return true;
+    if (collation != null && !collation.copyKey(row, index, writer)) {
+      throw new SQLException(
+          "column '"
+              + column.name()
+              + "' has a value that is malformed, or whose collation weights exceed max_allowed_packet");
+    }
   }
 
-  /** Reads {@code YYYY-MM-DD}, which a space and a time may follow. */
-  private void convertDate(byte[] text, int index, SpoolWriter writer) {
-    int year = parseDigits(text, 0, 4);
-    int month = parseDigits(text, 5, 7);
-    int day = parseDigits(text, 8, 10);
+  private long convertFloatingPoint(MySqlRow row) {
+    long bits = row.getUnsigned(0, row.length);
+    return encoding == Encoding.FLOAT
+        ? SpoolWriter.convertFloat(Float.intBitsToFloat((int) bits))
+        : SpoolWriter.convertDouble(Double.longBitsToDouble(bits));
+  }
+
+  private static String decodeAscii(MySqlRow row) {
+    return new String(row.data, row.start, row.length, StandardCharsets.US_ASCII);
+  }
+
+  /** A decimal is text, usually with all digits of its scale. */
+  private void copyDecimal(MySqlRow row, int index, SpoolWriter writer) {
+    int end = row.start + row.length;
+    int scale = 0;
+    long unscaled = 0;
+    for (int i = row.start; i < end; i++) {
+      if (row.data[i] >= '0') {
+        unscaled = 10 * unscaled + row.data[i] - '0';
+      } else if (row.data[i] == '.') {
+        scale = end - 1 - i;
+      }
+    }
+    if (column.type().isFixedWidth() && scale == column.type().scale()) {
+      writer.addLong(index, row.data[row.start] == '-' ? -unscaled : unscaled);
+    } else {
+      writer.addDecimal(index, new BigDecimal(decodeAscii(row)), column.type());
+    }
+  }
+
+  /** The year, the month and the day precede a time of day. Trailing zeros are omitted. */
+  private void copyDate(MySqlRow row, int index, SpoolWriter writer) {
+    int year = (int) row.getUnsigned(0, 2);
+    int month = (int) row.getUnsigned(2, 1);
+    int day = (int) row.getUnsigned(3, 1);
+    long microseconds = convertClock(row, 4);
+    boolean hasTime = column.type().kind() != Kind.DATE;
     if (month == 0 || day == 0 || day > Month.of(month).length(Year.isLeap(year))) {
-      // The shards may have different numbers of fractional digits.
+      LocalTime time = LocalTime.ofNanoOfDay(TimeUnit.MICROSECONDS.toNanos(microseconds));
       writer.addSpecialValue(
           index,
-          new String(text, StandardCharsets.US_ASCII).replaceFirst("\\.0*$|(\\.\\d*?)0+$", "$1"));
+          String.format(Locale.ROOT, "%04d-%02d-%02d", year, month, day)
+              + (hasTime ? " " + time.format(DateTimeFormatter.ISO_LOCAL_TIME) : ""));
       return;
     }
     long epochDay = LocalDate.of(year, month, day).toEpochDay();
-    writer.addLong(
-        index,
-        column.type().kind() == Kind.DATE
-            ? epochDay
-            : TimeUnit.DAYS.toMicros(epochDay) + parseClock(text, 11));
+    writer.addLong(index, hasTime ? epochDay * MICROSECONDS_PER_DAY + microseconds : epochDay);
   }
 
-  /** Returns the microseconds of {@code H:MM:SS[.FFFFFF]}. */
-  private static long parseClock(byte[] text, int start) {
-    int colon = start;
-    while (text[colon] != ':') {
-      colon++;
-    }
-    long seconds =
-        (parseDigits(text, start, colon) * 60L + parseDigits(text, colon + 1, colon + 3)) * 60
-            + parseDigits(text, colon + 4, colon + 6);
-    long microseconds = 0;
-    for (int i = colon + 7; i < colon + 13; i++) {
-      microseconds = 10 * microseconds + (i < text.length ? text[i] - '0' : 0);
-    }
-    return seconds * MICROSECONDS_PER_SECOND + microseconds;
-  }
-
-  private static int parseDigits(byte[] text, int start, int end) {
-    int number = 0;
-    for (int i = start; i < end; i++) {
-      number = 10 * number + text[i] - '0';
-    }
-    return number;
+  /** Returns the microseconds of the hour, minute, second and fraction at {@code offset}. */
+  private static long convertClock(MySqlRow row, int offset) {
+    long minutes = row.getUnsigned(offset, 1) * 60 + row.getUnsigned(offset + 1, 1);
+    return (minutes * 60 + row.getUnsigned(offset + 2, 1)) * MICROSECONDS_PER_SECOND
+        + row.getUnsigned(offset + 3, 4);
   }
 }

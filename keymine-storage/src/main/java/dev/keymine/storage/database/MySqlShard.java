@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -343,11 +342,10 @@ final class MySqlShard extends DatabaseShard {
                     tableName,
                     condition));
     statement.setFetchSize(FETCH_ROW_COUNT);
-    ResultSet rows = statement.executeQuery();
-    while (rows.next()) {
-      int fieldNumber = 1;
+    MySqlRow row = new MySqlRow(statement.executeQuery());
+    while (row.readRow()) {
       for (int i = 0; i < selected.length; i++) {
-        fieldNumber += selected[i].copyValue(rows, fieldNumber, i, writer);
+        selected[i].copyValue(row, i, writer);
       }
       writer.finishRow();
     }

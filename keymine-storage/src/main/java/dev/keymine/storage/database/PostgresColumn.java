@@ -1,9 +1,9 @@
 package dev.keymine.storage.database;
 
 import dev.keymine.storage.database.TableLayout.Column;
+import dev.keymine.storage.spi.Collation;
 import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DataType.Kind;
-import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spool.SpoolWriter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -61,6 +61,7 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
         (SELECT collname FROM pg_collation WHERE oid = collation_oid AND NOT collisdeterministic) AS inexact_collation,
         ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = type_oid ORDER BY enumsortorder) AS members,
         current_setting('server_encoding') AS encoding,
+        lower('ABCDEFGHIJKLMNOPQRSTUVWXYZ' COLLATE "default") = 'abcdefghijklmnopqrstuvwxyz' AS folds_ascii,
         (SELECT coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale', datctype::text)
           FROM pg_database d WHERE datname = current_database()) AS locale
       FROM attribute JOIN pg_type ON oid = type_oid WHERE typtype <> 'd' ORDER BY number
@@ -142,7 +143,11 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
               Column.ofText(
                   name,
                   sqlType,
-                  TableSchema.COLLATION_PREFIX + "citext in " + row.getString("locale")),
+                  new Collation(
+                          "citext in " + row.getString("locale"),
+                          row.getBoolean("folds_ascii"),
+                          /* trimsKeys= */ false)
+                      .formatType()),
               DataType.TEXT,
               "%1$s::text, lower(%1$s::text COLLATE \"default\")",
               Encoding.KEYED_TEXT);

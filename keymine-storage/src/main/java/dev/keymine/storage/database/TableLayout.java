@@ -1,5 +1,6 @@
 package dev.keymine.storage.database;
 
+import dev.keymine.storage.spi.Collation;
 import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DatabaseSource;
 import dev.keymine.storage.spi.TableSchema;
@@ -36,8 +37,7 @@ public record TableLayout(
     }
 
     static Column ofText(String name, String sqlType, @Nullable String declaredType) {
-      boolean isCollated =
-          declaredType != null && declaredType.startsWith(TableSchema.COLLATION_PREFIX);
+      boolean isCollated = Collation.parseType(declaredType) != null;
       return new Column(
           name,
           sqlType,

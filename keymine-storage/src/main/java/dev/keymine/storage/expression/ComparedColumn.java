@@ -3,6 +3,7 @@ package dev.keymine.storage.expression;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.parquet.RawValues;
+import dev.keymine.storage.spi.Collation;
 import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
@@ -23,6 +24,7 @@ public final class ComparedColumn {
   private final DataType type;
   private final boolean hasUnknownOrder;
   private final @Nullable DeclaredType declaredType;
+  private final @Nullable Collation collation;
 
   /** The declared type, also if the values do not need it. */
   private final @Nullable DeclaredType literalType;
@@ -31,7 +33,9 @@ public final class ComparedColumn {
   public ComparedColumn(String name, DataType type, @Nullable String declaration) {
     this.name = name;
     this.type = type;
-    DeclaredType declared = declaration == null ? null : ColumnTypes.parseType(name, declaration);
+    collation = Collation.parseType(declaration);
+    DeclaredType declared =
+        declaration == null || collation != null ? null : ColumnTypes.parseType(name, declaration);
     hasUnknownOrder = declared != null && declared.text().equals(TableSchema.UNKNOWN_ENUM);
     boolean isRedundant =
         declared != null && !isStoredAsText() && declared.domain() == ValueDomain.ofType(type);
@@ -41,15 +45,6 @@ public final class ComparedColumn {
 
   public static ComparedColumn ofIndex(TableSchema schema, int columnIndex) {
     TableColumn column = schema.columns().get(columnIndex);
-    if (schema.isCollated(column.name())) {
-      throw createError(
-          "Column '%s' has the %s, which only keys and dependencies apply; the type text compares its bytes. %s"
-              .formatted(
-                  column.name(),
-                  Objects.requireNonNull(schema.columnTypes().get(column.name())).replace(':', ' '),
-                  new ComparedColumn(column.name(), column.type(), null)
-                      .formatDeclaration("text")));
-    }
     return new ComparedColumn(
         column.name(), column.type(), schema.columnTypes().get(column.name()));
   }
@@ -69,6 +64,37 @@ public final class ComparedColumn {
     return column.getDomain() == ValueDomain.TEXT && (column.hasParser() || !hasSpelling)
         ? new ComparedColumn(column.name, column.type, null)
         : column;
+  }
+
+  /**
+   * Returns whether conditions and joins compare the column's equality keys, and not its values.
+   */
+  public boolean isCollated() {
+    return collation != null;
+  }
+
+  /**
+   * Returns the equality key of the literal of {@code test}, or throws {@code INVALID_ARGUMENT}.
+   */
+  byte[] computeLiteralKey(Condition.LiteralTest test) {
+    String key = Objects.requireNonNull(collation).findKey(test.literal());
+    if (key == null || test.isOrdering() || test.form() != Condition.LiteralForm.QUOTED) {
+      throw createCollationError(
+          collation.hasFoldedKeys()
+              ? "under which a condition can only test equality with quoted, printable ASCII"
+              : "which conditions cannot apply");
+    }
+    return key.getBytes(StandardCharsets.US_ASCII);
+  }
+
+  private KeymineException createCollationError(String restriction) {
+    return createError(
+        "Column '%s' has the collation %s, %s; the type text compares its bytes. %s"
+            .formatted(
+                name,
+                Objects.requireNonNull(collation).name(),
+                restriction,
+                formatDeclaration("text")));
   }
 
   public DataType getType() {
@@ -94,7 +120,11 @@ public final class ComparedColumn {
 
   /** Returns the domain in which a join compares both columns, or null if there is none. */
   public @Nullable ValueDomain findCommonDomain(ComparedColumn other) {
-    if (getDomain() == other.getDomain()) {
+    if (collation != null || other.collation != null) {
+      return collation != null && collation.hasFoldedKeys() && collation.equals(other.collation)
+          ? ValueDomain.TEXT
+          : null;
+    } else if (getDomain() == other.getDomain()) {
       return getDomain();
     }
     ComparedColumn text = getDomain() == ValueDomain.TEXT ? this : other;
@@ -113,6 +143,12 @@ public final class ComparedColumn {
     ValueDomain domain = findCommonDomain(other);
     if (domain != null) {
       return domain;
+    } else if (collation != null || other.collation != null) {
+      throw (collation != null ? this : other)
+          .createCollationError(
+              Objects.equals(collation, other.collation)
+                  ? "which joins cannot apply"
+                  : "and the other side of the join has not");
     }
     String problem =
         "Column '%s' (%s) cannot be compared with '%s' (%s) of %s"
@@ -177,9 +213,13 @@ public final class ComparedColumn {
     }
   }
 
-  /** Throws {@code INVALID_ARGUMENT} for ordered categories whose order is not declared. */
+  /**
+   * Throws {@code INVALID_ARGUMENT} for a collation, and categories whose order is not declared.
+   */
   void checkOrderKnown() {
-    if (hasUnknownOrder) {
+    if (collation != null) {
+      throw createCollationError("whose order only the server knows");
+    } else if (hasUnknownOrder) {
       throw createError(
           "Column '%s' has ordered categories, and its files do not store their order. %s"
               .formatted(name, formatDeclaration("enum:FIRST,SECOND")));

@@ -6,6 +6,7 @@ import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.TableSchema;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -46,9 +47,11 @@ public final class RowCondition {
 
   private Function<RowBatch, BitSet> compileCondition(Condition condition) {
     return switch (condition) {
-      case Condition.NullTest test ->
-          createSelector(
-              findColumn(test.columnName()), test.expectsNull(), _ -> !test.expectsNull());
+      case Condition.NullTest test -> {
+        int columnIndex = findColumn(test.columnName());
+        yield createSelector(
+            batch -> batch.getColumn(columnIndex), test.expectsNull(), _ -> !test.expectsNull());
+      }
       case Condition.LiteralTest test -> compileComparison(test);
       case Condition.Junction junction -> {
         List<Function<RowBatch, BitSet>> operands =
@@ -68,14 +71,25 @@ public final class RowCondition {
     ComparedColumn column =
         comparedColumns.computeIfAbsent(
             columnIndex, _ -> ComparedColumn.ofIndex(schema, columnIndex));
+    if (column.isCollated()) {
+      byte[] key = column.computeLiteralKey(test);
+      return createSelector(
+          batch -> batch.getEqualityKeys(columnIndex),
+          /* selectsNull= */ false,
+          value -> test.operator().test(Arrays.compareUnsigned(value, key)));
+    }
     return createSelector(
-        columnIndex, /* selectsNull= */ false, LiteralComparison.compileTest(column, test));
+        batch -> batch.getColumn(columnIndex),
+        /* selectsNull= */ false,
+        LiteralComparison.compileTest(column, test));
   }
 
   private static Function<RowBatch, BitSet> createSelector(
-      int columnIndex, boolean selectsNull, Predicate<byte[]> predicate) {
+      Function<RowBatch, ColumnValues> readColumn,
+      boolean selectsNull,
+      Predicate<byte[]> predicate) {
     return batch -> {
-      ColumnValues column = batch.getColumn(columnIndex);
+      ColumnValues column = readColumn.apply(batch);
       BitSet rows = new BitSet(batch.getRowCount());
       for (int row = 0; row < batch.getRowCount(); row++) {
         byte[] value = RawValues.copyValue(column, row);

@@ -56,9 +56,14 @@ public interface RowBatch {
   }
 
   /**
-   * Like {@link #readBlocks}, but text with a collation is replaced by keys, which are equal
+   * Like {@link #getColumn}, but text with a {@link Collation} is replaced by keys, which are equal
    * exactly if the texts are under that collation.
    */
+  default ColumnValues getEqualityKeys(int columnIndex) {
+    return getColumn(columnIndex);
+  }
+
+  /** Like {@link #readBlocks}, for the result of {@link #getEqualityKeys}. */
   default void readEqualityBlocks(int columnIndex, int blockRowCount, BlockConsumer consumer) {
     readBlocks(columnIndex, blockRowCount, consumer);
   }

@@ -30,9 +30,6 @@ public record TableSchema(
   /** The declared type of ordered categories whose order is unknown. */
   public static final String UNKNOWN_ENUM = "enum";
 
-  /** With a name, the declared type of a database's text, in which different bytes can be equal. */
-  public static final String COLLATION_PREFIX = "collation:";
-
   /** The format of every file of a table. */
   public enum Format {
     CSV,
@@ -223,11 +220,8 @@ public record TableSchema(
     return columns.stream().map(TableColumn::name).toList();
   }
 
-  /**
-   * Returns whether only keys and dependencies can compare the column; see {@link
-   * #COLLATION_PREFIX}.
-   */
-  public boolean isCollated(String columnName) {
-    return columnTypes.getOrDefault(columnName, "").startsWith(COLLATION_PREFIX);
+  /** Returns the collation of a database's text column, unless its bytes are compared. */
+  public @Nullable Collation findCollation(String columnName) {
+    return Collation.parseType(columnTypes.get(columnName));
   }
 }

@@ -56,11 +56,15 @@ final class SpoolBatch implements RowBatch {
   }
 
   @Override
-  public void readEqualityBlocks(int columnIndex, int blockRowCount, BlockConsumer consumer) {
+  public ColumnValues getEqualityKeys(int columnIndex) {
     ColumnValues keys =
         storedTypes.get(columnIndex).equals(DataType.TEXT) ? findAnnotations(columnIndex) : null;
-    RowBatch.divideValues(
-        keys != null ? keys : getColumn(columnIndex), rowCount, blockRowCount, consumer);
+    return keys != null ? keys : getColumn(columnIndex);
+  }
+
+  @Override
+  public void readEqualityBlocks(int columnIndex, int blockRowCount, BlockConsumer consumer) {
+    RowBatch.divideValues(getEqualityKeys(columnIndex), rowCount, blockRowCount, consumer);
   }
 
   private @Nullable ColumnValues findAnnotations(int columnIndex) {

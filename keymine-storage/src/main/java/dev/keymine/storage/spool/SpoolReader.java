@@ -46,7 +46,8 @@ public final class SpoolReader implements ShardReader {
   }
 
   private void readHeader() {
-    checkIntact(ByteBuffer.wrap(readBytes(Integer.BYTES)).getInt() == SpoolWriter.MAGIC);
+    int magic = ByteBuffer.wrap(readBytes(Integer.BYTES)).getInt();
+    checkIntact(magic == SpoolWriter.MAGIC || magic == SpoolWriter.VERSION_1_MAGIC);
     try {
       DataInputStream header = new DataInputStream(new ByteArrayInputStream(readFrame()));
       checkIntact(header.readInt() == columns.size());

@@ -1,5 +1,6 @@
 package dev.keymine.storage.spool;
 
+import dev.keymine.common.BigEndian;
 import dev.keymine.storage.spi.ColumnValues;
 import io.airlift.compress.v3.lz4.Lz4JavaCompressor;
 import io.airlift.compress.v3.lz4.Lz4JavaDecompressor;
@@ -12,23 +13,31 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * The values of one column in one block. It is stored as its uncompressed and its compressed size,
- * and an LZ4 block of each row's length, or -1 for NULL, and then the values. A fixed-width value
- * has 8 bytes, also if it is NULL.
+ * The values of one column in one block. It is stored as {@link #PACKED}, or 0 if it has no rows,
+ * and the size of the rest. That has each row's length, or -1 for NULL, and then the numbers, or
+ * the size of the values and their LZ4 block. Lengths and numbers are packed: their minimum, a
+ * width in bytes, and their little-endian differences from the minimum.
+ *
+ * <p>In version 1, a vector starts with its uncompressed size, and the rest is one LZ4 block of
+ * lengths of 4 bytes and the values. A number has 8 bytes there, also if it is NULL.
  */
 final class SpoolVector {
+  private static final int PACKED = -1;
+  private static final int PACKED_HEADER_BYTES = Long.BYTES + 1;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int INITIAL_CAPACITY = 256;
 
   private final boolean isFixedWidth;
-  private int[] lengths = new int[INITIAL_CAPACITY];
+  private long[] lengths = new long[INITIAL_CAPACITY];
+  private long[] numbers;
   private byte[] data = new byte[INITIAL_CAPACITY];
   private int rowCount;
   private int dataBytes;
 
   SpoolVector(boolean isFixedWidth) {
     this.isFixedWidth = isFixedWidth;
+    numbers = new long[isFixedWidth ? INITIAL_CAPACITY : 0];
   }
 
   int getRowCount() {
@@ -36,17 +45,25 @@ final class SpoolVector {
   }
 
   void addNull() {
-    var _ = allocateValue(-1, isFixedWidth ? Long.BYTES : 0);
+    int rowIndex = addRow(-1);
+    if (isFixedWidth) {
+      // Does not widen the range of the numbers.
+      numbers[rowIndex] = numbers[Math.max(0, rowIndex - 1)];
+    }
   }
 
   void addLong(long value) {
-    int offset = allocateValue(Long.BYTES, Long.BYTES);
-    LONGS.set(data, offset, value);
+    int rowIndex = addRow(Long.BYTES);
+    numbers[rowIndex] = value;
   }
 
   void addBytes(byte[] source, int start, int length) {
-    int offset = allocateValue(length, length);
-    System.arraycopy(source, start, data, offset, length);
+    var _ = addRow(length);
+    if (length > data.length - dataBytes) {
+      data = Arrays.copyOf(data, Math.max(2 * data.length, dataBytes + length));
+    }
+    System.arraycopy(source, start, data, dataBytes, length);
+    dataBytes += length;
   }
 
   /** Appends NULLs until the vector has {@code newRowCount} rows. */
@@ -56,31 +73,73 @@ final class SpoolVector {
     }
   }
 
-  private int allocateValue(int length, int sizeBytes) {
+  private int addRow(int length) {
     if (rowCount == lengths.length) {
       lengths = Arrays.copyOf(lengths, 2 * rowCount);
+      numbers = Arrays.copyOf(numbers, 2 * numbers.length);
     }
-    if (sizeBytes > data.length - dataBytes) {
-      data = Arrays.copyOf(data, Math.max(2 * data.length, dataBytes + sizeBytes));
-    }
-    lengths[rowCount++] = length;
-    dataBytes += sizeBytes;
-    return dataBytes - sizeBytes;
+    lengths[rowCount] = length;
+    return rowCount++;
   }
 
   /** Writes the vector, and empties it. */
   void moveTo(DataOutputStream output, Lz4JavaCompressor compressor) throws IOException {
-    int lengthBytes = rowCount * Integer.BYTES;
-    byte[] raw = new byte[lengthBytes + dataBytes];
-    ByteBuffer.wrap(raw).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(lengths, 0, rowCount);
-    System.arraycopy(data, 0, raw, lengthBytes, dataBytes);
-    byte[] compressed = new byte[compressor.maxCompressedLength(raw.length)];
-    int compressedBytes = compressor.compress(raw, 0, raw.length, compressed, 0, compressed.length);
-    output.writeInt(raw.length);
-    output.writeInt(compressedBytes);
-    output.write(compressed, 0, compressedBytes);
+    if (rowCount == 0) {
+      output.writeLong(0);
+      return;
+    }
+    byte[] packedLengths = packNumbers(lengths);
+    byte[] values =
+        isFixedWidth
+            ? packNumbers(numbers)
+            : new byte[Integer.BYTES + compressor.maxCompressedLength(dataBytes)];
+    int valueBytes = values.length;
+    if (!isFixedWidth) {
+      BigEndian.setInt(values, 0, dataBytes);
+      valueBytes =
+          Integer.BYTES
+              + compressor.compress(
+                  data, 0, dataBytes, values, Integer.BYTES, values.length - Integer.BYTES);
+    }
+    output.writeInt(PACKED);
+    output.writeInt(packedLengths.length + valueBytes);
+    output.write(packedLengths);
+    output.write(values, 0, valueBytes);
     rowCount = 0;
     dataBytes = 0;
+  }
+
+  /** The result ends with a word of padding, so that each number is written and read as one. */
+  private byte[] packNumbers(long[] source) {
+    long min = source[0];
+    long max = min;
+    for (int i = 1; i < rowCount; i++) {
+      min = Math.min(min, source[i]);
+      max = Math.max(max, source[i]);
+    }
+    int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(max - min), Byte.SIZE);
+    byte[] packed = new byte[measurePacked(width, rowCount)];
+    LONGS.set(packed, 0, min);
+    packed[Long.BYTES] = (byte) width;
+    for (int i = 0; i < rowCount && width > 0; i++) {
+      LONGS.set(packed, PACKED_HEADER_BYTES + i * width, source[i] - min);
+    }
+    return packed;
+  }
+
+  private static int measurePacked(int width, int count) {
+    return PACKED_HEADER_BYTES + width * count + Long.BYTES;
+  }
+
+  /** Fills {@code target}, and returns the offset that follows the numbers. */
+  private static int unpackNumbers(byte[] source, int offset, long[] target) {
+    long min = (long) LONGS.get(source, offset);
+    int width = source[offset + Long.BYTES];
+    long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * width);
+    for (int i = 0; i < target.length; i++) {
+      target[i] = min + ((long) LONGS.get(source, offset + PACKED_HEADER_BYTES + i * width) & mask);
+    }
+    return offset + measurePacked(width, target.length);
   }
 
   /** Returns the offset that follows the vector at {@code offset}. */
@@ -92,49 +151,65 @@ final class SpoolVector {
     return block.getInt(offset) == 0;
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // A block wraps a whole array.
   static ColumnValues readVector(ByteBuffer block, int offset, int rowCount, boolean isFixedWidth) {
-    int rawBytes = block.getInt(offset);
-    byte[] raw = new byte[rawBytes + ColumnValues.PADDING_BYTES];
-    new Lz4JavaDecompressor()
-        .decompress(
-            block.array(),
-            block.arrayOffset() + offset + 2 * Integer.BYTES,
-            block.getInt(offset + Integer.BYTES),
-            raw,
-            0,
-            rawBytes);
-    ByteBuffer buffer = ByteBuffer.wrap(raw).order(ByteOrder.LITTLE_ENDIAN);
+    byte[] source = block.array();
+    int start = offset + 2 * Integer.BYTES;
+    int end = skipVector(block, offset);
     int[] lengths = new int[rowCount];
-    buffer.asIntBuffer().get(lengths);
-    int start = rowCount * Integer.BYTES;
-    if (isFixedWidth) {
-      long[] values = new long[rowCount];
-      buffer.position(start).asLongBuffer().get(values);
-      boolean[] nulls = new boolean[rowCount];
-      boolean hasNull = false;
-      for (int i = 0; i < rowCount; i++) {
-        nulls[i] = lengths[i] < 0;
-        hasNull |= nulls[i];
+    long[] numbers = new long[rowCount];
+    if (block.getInt(offset) != PACKED) {
+      byte[] raw = decompressBytes(source, start, end, block.getInt(offset));
+      ByteBuffer buffer = ByteBuffer.wrap(raw).order(ByteOrder.LITTLE_ENDIAN);
+      buffer.asIntBuffer().get(lengths);
+      if (!isFixedWidth) {
+        return createBytes(raw, rowCount * Integer.BYTES, lengths);
       }
-      return new ColumnValues.Longs(values, hasNull ? nulls : null);
+      buffer.position(rowCount * Integer.BYTES).asLongBuffer().get(numbers);
+      return createLongs(numbers, lengths);
     }
-    int[] starts = new int[rowCount];
+    start = unpackNumbers(source, start, numbers);
     for (int i = 0; i < rowCount; i++) {
+      lengths[i] = (int) numbers[i];
+    }
+    if (!isFixedWidth) {
+      byte[] raw = decompressBytes(source, start + Integer.BYTES, end, block.getInt(start));
+      return createBytes(raw, 0, lengths);
+    }
+    var _ = unpackNumbers(source, start, numbers);
+    return createLongs(numbers, lengths);
+  }
+
+  private static byte[] decompressBytes(byte[] source, int start, int end, int rawBytes) {
+    byte[] raw = new byte[rawBytes + ColumnValues.PADDING_BYTES];
+    new Lz4JavaDecompressor().decompress(source, start, end - start, raw, 0, rawBytes);
+    return raw;
+  }
+
+  private static ColumnValues.Longs createLongs(long[] values, int[] lengths) {
+    boolean[] nulls = new boolean[lengths.length];
+    boolean hasNull = false;
+    for (int i = 0; i < nulls.length; i++) {
+      nulls[i] = lengths[i] < 0;
+      hasNull |= nulls[i];
+    }
+    return new ColumnValues.Longs(values, hasNull ? nulls : null);
+  }
+
+  private static ColumnValues.Bytes createBytes(byte[] values, int firstStart, int[] lengths) {
+    int[] starts = new int[lengths.length];
+    for (int i = 0, start = firstStart; i < starts.length; i++) {
       starts[i] = start;
       start += Math.max(0, lengths[i]);
     }
-    return new ColumnValues.Bytes(raw, starts, lengths);
+    return new ColumnValues.Bytes(values, starts, lengths);
   }
 
   /** Returns the values of a vector that is not fixed-width. */
   ColumnValues.Bytes copyValues() {
-    int[] starts = new int[rowCount];
-    for (int i = 1; i < rowCount; i++) {
-      starts[i] = starts[i - 1] + Math.max(0, lengths[i - 1]);
-    }
-    return new ColumnValues.Bytes(
+    return createBytes(
         Arrays.copyOf(data, dataBytes + ColumnValues.PADDING_BYTES),
-        starts,
-        Arrays.copyOf(lengths, rowCount));
+        0,
+        Arrays.stream(lengths, 0, rowCount).mapToInt(length -> (int) length).toArray());
   }
 }

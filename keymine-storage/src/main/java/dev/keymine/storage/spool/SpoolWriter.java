@@ -30,7 +30,9 @@ import java.util.zip.CRC32C;
  */
 public final class SpoolWriter {
   /** Includes the format version. */
-  static final int MAGIC = 0x4b4d5301;
+  static final int MAGIC = 0x4b4d5302;
+
+  static final int VERSION_1_MAGIC = 0x4b4d5301;
 
   private static final int MAX_BLOCK_ROW_COUNT = 32_768;
   private static final int MAX_BLOCK_BYTES = 2 << 20;

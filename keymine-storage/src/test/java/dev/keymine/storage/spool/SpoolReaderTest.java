@@ -60,6 +60,25 @@ class SpoolReaderTest {
   }
 
   @Test
+  void keepsNumbersOfEveryWidth() throws IOException {
+    for (int shift = 0; shift < Long.SIZE; shift++) {
+      long[] numbers = {Long.MAX_VALUE >> shift, Long.MIN_VALUE >> shift, -1};
+      ByteArrayOutputStream output = new ByteArrayOutputStream();
+      SpoolWriter writer =
+          new SpoolWriter(output, COLUMNS.stream().map(TableColumn::type).toList());
+      for (long number : numbers) {
+        writer.addLong(0, number);
+        writer.addNull(1);
+        writer.addBytes(2, new byte[0], 0, 0);
+        writer.finishRow();
+      }
+      assertThat(writer.finishSpool().rowCount()).isEqualTo(numbers.length);
+      assertThat(readRows(output.toByteArray()))
+          .isEqualTo(Arrays.stream(numbers).mapToObj(number -> number + "|null|").toList());
+    }
+  }
+
+  @Test
   void refusesEveryTruncationAndEveryChangedByte() throws IOException {
     byte[] spool = writeSpool(3);
     for (int i = 0; i < spool.length; i++) {

@@ -6,6 +6,7 @@ import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.storage.expression.ComparedColumn;
 import dev.keymine.storage.expression.ValueDomain;
+import dev.keymine.storage.spi.Collation;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
@@ -25,7 +26,9 @@ final class ColumnOverlaps {
       List<SearchedColumn> columns = new ArrayList<>();
       for (int index = 0; index < table.schema().columns().size(); index++) {
         TableColumn column = table.schema().columns().get(index).markScanned();
-        if (column.unsupportedReason() == null && !table.schema().isCollated(column.name())) {
+        Collation collation = table.schema().findCollation(column.name());
+        if (column.unsupportedReason() == null
+            && (collation == null || collation.hasFoldedKeys())) {
           columns.add(
               new SearchedColumn(
                   columnsByTable.size(),

@@ -88,9 +88,7 @@ final class KeyReader {
     int columnIndex = key.columnIndexes().get(index);
     ValueConverter converter =
         new ValueConverter(columns.get(index), key.domains().get(index), key.invalidText());
-    batch.readBlocks(
-        columnIndex,
-        BLOCK_ROW_COUNT,
+    RowBatch.BlockConsumer blocks =
         new RowBatch.BlockConsumer() {
           private int rowIndex;
 
@@ -109,7 +107,12 @@ final class KeyReader {
             acceptValues(
                 new ColumnValues.Bytes(values.entries().data(), starts, lengths), rowCount);
           }
-        });
+        };
+    if (columns.get(index).isCollated()) {
+      batch.readEqualityBlocks(columnIndex, BLOCK_ROW_COUNT, blocks);
+    } else {
+      batch.readBlocks(columnIndex, BLOCK_ROW_COUNT, blocks);
+    }
   }
 
   /** Makes the other rows NULL before the conversion, which may refuse their values. */
