@@ -209,6 +209,7 @@ class FaultPropertyTest {
         for (int row = random.nextInt(150, 300); row > 0; row--) {
           int[] values = Arrays.stream(valueCounts).map(random::nextInt).toArray();
           values[0] = values[1] / 2;
+          values[2] = values[3] / 2 + (row % 100 == 0 ? 1 : 0);
           rows.add(Arrays.stream(values).mapToObj(Integer::toString).toList());
         }
         RandomTable table = new RandomTable(columnCount, rows);
@@ -225,6 +226,7 @@ class FaultPropertyTest {
             SearchConfig.builder()
                 .setSampleRowCount(64)
                 .setShortJobWorkPerThread(0)
+                .setMinNearRuleRowCount(0)
                 .setMinPilotBytes(chooseElement(random, 1L, Long.MAX_VALUE))
                 .setMinHeavyRowCount(chooseElement(random, 16, 1024))
                 .setMaxWaveBytes(2048)

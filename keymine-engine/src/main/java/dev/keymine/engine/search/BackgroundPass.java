@@ -6,19 +6,25 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.result.EnumerationOutput;
 import dev.keymine.engine.search.level.driver.LevelBoundedSearch;
+import dev.keymine.engine.search.near.NearRuleSearch;
+import dev.keymine.engine.search.region.driver.RegionSearch;
 import dev.keymine.engine.search.state.ResultTooLargeException;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.kernel.region.PairRegion;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.NegativeCover;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bounded pass of a large table, on a thread beside the main pass. The pivots use the workers
- * during its serial steps, and each finished pivot spares it the candidates of that region.
+ * The nearly true rules and then the bounded pass of a large table, on a thread beside the main pass. The pivots use the workers
+ * during their serial steps, and each finished pivot spares the pass the candidates of that region.
  *
  * <p>It searches a fork of the state, whose cover stays small enough to list candidates from. The
- * main cover gets the fork's sets at the end. For one thread, except {@link #hasFailed}.
+ * main cover gets the fork's sets after each of the two. For one thread, except {@link #hasFailed}.
  */
 final class BackgroundPass implements AutoCloseable {
   /** The fork gets this fraction of the driver's memory, of which the first pivots need little. */
@@ -71,10 +77,8 @@ final class BackgroundPass implements AutoCloseable {
   void startPass(int level) {
     if (thread == null) {
       session.statistics.addCount("bands", 1);
-      SearchState fork = state.forkState(level, memoryBytes / MEMORY_DIVISOR);
-      LevelBoundedSearch search =
-          new LevelBoundedSearch(session, fork, state, sample, shuffler, level);
-      thread = Thread.startVirtualThread(() -> runPass(search, fork, level));
+      SearchState fork = state.forkState(PairRegion.UNLIMITED, memoryBytes / MEMORY_DIVISOR);
+      thread = Thread.startVirtualThread(() -> runPass(fork, level));
     }
   }
 
@@ -101,10 +105,13 @@ final class BackgroundPass implements AutoCloseable {
     stopPass();
   }
 
-  private void runPass(LevelBoundedSearch search, SearchState fork, int level) {
+  private void runPass(SearchState rulesFork, int level) {
     boolean finished = false;
     try {
-      if (search.searchLevels()) {
+      Shuffler urgent = shuffler.createUrgentShuffler();
+      decideNearRules(rulesFork, urgent);
+      SearchState fork = rulesFork.forkState(level, memoryBytes / MEMORY_DIVISOR);
+      if (new LevelBoundedSearch(session, fork, state, sample, urgent, level).searchLevels()) {
         storeLevels(fork, level);
         finished = true;
       }
@@ -120,9 +127,27 @@ final class BackgroundPass implements AutoCloseable {
     }
   }
 
+  /** The first pivots have small groups, whose search gains the least from the rules. */
+  private void decideNearRules(SearchState fork, Shuffler urgent) {
+    int knownCount = fork.getDecidedItems().size();
+    NearRuleSearch.decideRules(
+        session, fork, sample, new RegionSearch(session, fork, sample, urgent));
+    List<Item> decided = fork.getDecidedItems().stream().skip(knownCount).toList();
+    if (!decided.isEmpty()) {
+      mergeSets(fork);
+      state.restoreDecided(decided);
+    }
+    session.log.logDetail(() -> "decided near_rules=" + decided.size());
+  }
+
+  private void mergeSets(SearchState fork) {
+    NegativeCover cover = fork.cover.copyCover();
+    cover.packList(session.compute);
+    state.addPackedSets(cover.getContents().getPackedSets(), /* compacted= */ false);
+  }
+
   private void storeLevels(SearchState fork, int level) {
-    fork.cover.packList(session.compute);
-    state.addPackedSets(fork.cover.getContents().getPackedSets(), /* compacted= */ false);
+    mergeSets(fork);
     state.updateFinished(finished -> finished.addLevel(level));
     StoredLevels levels =
         StoredLevels.enumerateItems(

@@ -383,7 +383,9 @@ final class LatticeSearch implements AutoCloseable {
         pass.reason());
     // Before a large table's bounded pass too, whose costliest candidates extend those rules.
     if (targetLevel == PairRegion.UNLIMITED && level > getCheckedLevel() + 1 && !nearRulesDecided) {
+      if (pass.backgroundLevel() == 0) {
       NearRuleSearch.decideRules(session, searchState, Objects.requireNonNull(lastSample), regions);
+      }
       nearRulesDecided = true;
     }
     PassProgress progress =

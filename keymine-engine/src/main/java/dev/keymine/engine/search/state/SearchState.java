@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiPredicate;
@@ -91,7 +92,7 @@ public final class SearchState {
   private final ClosureIndex verifiedItems;
 
   /** Items whose violations are in the cover, up to {@link #getExtensionLimit}. */
-  private final List<Item> decidedItems = new ArrayList<>();
+  private final List<Item> decidedItems = new CopyOnWriteArrayList<>();
 
   private final ImplicationCollector implications;
 
@@ -440,7 +441,7 @@ public final class SearchState {
     }
   }
 
-  /** Adds items that were decided under a cover whose sets this one has. */
+  /** Adds items that were decided under a cover whose sets this one has. Thread-safe. */
   public void restoreDecided(List<Item> items) {
     items.forEach(this::recordDecided);
   }

@@ -39,9 +39,6 @@ public record ShufflePlan(
     /** Tasks of equal size, of which all reducers take some at once. */
     UNIFORM,
 
-    /** As {@link #UNIFORM}, and before all other stages, since serial steps wait for it. */
-    URGENT,
-
     /**
      * The first tasks are small and few, for reducers that find less the more that others have
      * found.
@@ -92,23 +89,6 @@ public record ShufflePlan(
         scheduling,
         design,
         chooseLayout);
-  }
-
-  /** Returns this plan with {@link Scheduling#URGENT}. */
-  public ShufflePlan markUrgent() {
-    return new ShufflePlan(
-        streams,
-        bucketBytes,
-        reducerCount,
-        wrapRequest,
-        locateSplits,
-        Scheduling.URGENT,
-        design,
-        choosePartialLayout);
-  }
-
-  boolean isUrgent() {
-    return scheduling == Scheduling.URGENT;
   }
 
   double sumBytes() {

@@ -74,11 +74,14 @@ public final class Shuffler {
 
   private final ClusterSession session;
   private final Runnable saveProgress;
-  public final ReducerSpeeds speeds = new ReducerSpeeds();
-  private final ReducerPool pool = new ReducerPool();
+  public final ReducerSpeeds speeds;
+  private final ReducerPool pool;
+
+  /** Whether its stages precede those of the job's other shufflers. */
+  final boolean isUrgent;
 
   /** By worker, the bytes of the encoding and the estimated bytes of all shuffles so far. */
-  private final Map<String, Double> assignedBytes = new ConcurrentHashMap<>();
+  private final Map<String, Double> assignedBytes;
 
   private final AtomicInteger minReducerCount = new AtomicInteger(1);
   private volatile @Nullable TableGatherer gatherer;
@@ -89,6 +92,28 @@ public final class Shuffler {
   public Shuffler(ClusterSession session, Runnable saveProgress) {
     this.saveProgress = saveProgress;
     this.session = session;
+    speeds = new ReducerSpeeds();
+    pool = new ReducerPool();
+    assignedBytes = new ConcurrentHashMap<>();
+    isUrgent = false;
+  }
+
+  private Shuffler(Shuffler parent) {
+    saveProgress = parent.saveProgress;
+    session = parent.session;
+    speeds = parent.speeds;
+    pool = parent.pool;
+    assignedBytes = parent.assignedBytes;
+    isUrgent = true;
+    minReducerCount.set(parent.minReducerCount.get());
+    rowLayout = parent.rowLayout;
+    // The parent's pivots copy the rows anyway.
+    hasRowCopies = true;
+  }
+
+  /** Returns a shuffler on the same workers for serial steps that run beside the pivots. */
+  public Shuffler createUrgentShuffler() {
+    return new Shuffler(this);
   }
 
   /**

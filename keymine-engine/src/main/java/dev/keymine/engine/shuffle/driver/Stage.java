@@ -60,7 +60,7 @@ public final class Stage implements AutoCloseable {
             * session.placement.getMaxRowCount()
             / Math.max(1, session.rowCount);
     double share = holderBytes / session.workers.getMinMemoryBudget().getBytes(Use.STAGE_OUTPUTS);
-    ActivityTrace.traceAction("admit_stage", () -> pool.admitStage(share, plan.isUrgent()));
+    ActivityTrace.traceAction("admit_stage", () -> pool.admitStage(share, shuffler.isUrgent));
     admittedShare = share;
   }
 

@@ -194,7 +194,7 @@ final class StagePass<R> {
   }
 
   boolean isUrgent() {
-    return stage.sizing.plan().isUrgent();
+    return stage.shuffler.isUrgent;
   }
 
   boolean hasWaitingTasks() {

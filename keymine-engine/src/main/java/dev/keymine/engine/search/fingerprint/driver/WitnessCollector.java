@@ -93,7 +93,7 @@ final class WitnessCollector {
     int reducerCount = shuffler.chooseReducerCount(64.0 * keyCount, totalBytes);
     double[] bucketBytes = new double[shuffler.chooseBucketCount(totalBytes, reducerCount)];
     Arrays.fill(bucketBytes, totalBytes / bucketBytes.length);
-    return new ShufflePlan(plans, bucketBytes, reducerCount).markUrgent();
+    return new ShufflePlan(plans, bucketBytes, reducerCount);
   }
 
   /** Returns, by item, whether a conflicting row was left out or not searched to the end. */

@@ -27,7 +27,6 @@ final class RoutePacer {
   private final boolean isPaced;
   private final int level;
   private final double shuffleWork;
-  private final long initialMainWork;
 
   /** Held by the route whose turn is next. It guards {@link #startedRouteCount}. */
   private final Semaphore turnPermit = new Semaphore(1, /* fair= */ true);
@@ -41,7 +40,6 @@ final class RoutePacer {
     this.level = level;
     isPaced = mainState != null;
     shuffleWork = (double) RegionSearch.WORK_PER_SHUFFLED_ROW * rowCount;
-    initialMainWork = this.mainState.getWork();
   }
 
   boolean isPaced() {
@@ -97,6 +95,6 @@ final class RoutePacer {
    */
   private boolean hasBudget() {
     return Math.max((double) state.getWork(), startedRouteCount * shuffleWork)
-        <= WORK_SHARE * (double) (mainState.getWork() - initialMainWork);
+        <= WORK_SHARE * (double) mainState.getWork();
   }
 }

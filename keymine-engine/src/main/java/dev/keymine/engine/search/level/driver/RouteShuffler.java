@@ -205,8 +205,7 @@ final class RouteShuffler {
             Arrays.stream(rowCounts).map(count -> count * recordBytes).toArray(),
             route.columns().isEmpty()
                 ? 1
-                : shuffler.chooseReducerCount(rowCount, rowCount * recordBytes))
-        .markUrgent();
+                : shuffler.chooseReducerCount(rowCount, rowCount * recordBytes));
   }
 
   double getWideBytes(Route route) {
