@@ -20,8 +20,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nearly true rules and then the bounded pass of a large table, on a thread beside the main pass. The pivots use the workers
- * during their serial steps, and each finished pivot spares the pass the candidates of that region.
+ * The nearly true rules and then the bounded pass of a large table, on a thread beside the main
+ * pass. The pivots use the workers during their serial steps, and each finished pivot spares the
+ * pass the candidates of that region.
  *
  * <p>It searches a fork of the state, whose cover stays small enough to list candidates from. The
  * main cover gets the fork's sets after each of the two. For one thread, except {@link #hasFailed}.

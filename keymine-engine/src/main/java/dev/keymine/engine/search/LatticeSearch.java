@@ -384,7 +384,8 @@ final class LatticeSearch implements AutoCloseable {
     // Before a large table's bounded pass too, whose costliest candidates extend those rules.
     if (targetLevel == PairRegion.UNLIMITED && level > getCheckedLevel() + 1 && !nearRulesDecided) {
       if (pass.backgroundLevel() == 0) {
-      NearRuleSearch.decideRules(session, searchState, Objects.requireNonNull(lastSample), regions);
+        NearRuleSearch.decideRules(
+            session, searchState, Objects.requireNonNull(lastSample), regions);
       }
       nearRulesDecided = true;
     }

@@ -142,7 +142,8 @@ abstract class ViolationCollector {
     synchronized void reportPair(
         int candidate, long[] records, int firstRow, int secondRow, long[] agreeSet) {
       BitSet rows = rowsByPartition.computeIfAbsent(records, _ -> new BitSet());
-      reportCount.addAndGet((rows.get(firstRow) ? 0 : 1) + (rows.get(secondRow) ? 0 : 1));
+      // A pair of known rows counts too, since few rows can have a billion pairs.
+      reportCount.addAndGet(rows.get(firstRow) || rows.get(secondRow) ? 1 : 2);
       rows.set(firstRow);
       rows.set(secondRow);
     }

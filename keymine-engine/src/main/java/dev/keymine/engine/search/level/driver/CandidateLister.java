@@ -10,6 +10,7 @@ import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.Region;
 import dev.keymine.lattice.enumeration.CandidateEnumerator;
 import dev.keymine.lattice.enumeration.Candidates;
+import dev.keymine.lattice.enumeration.LevelEnumerator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,8 +35,8 @@ final class CandidateLister {
   private static final int MIN_LIMIT = 1 << 18;
   private static final int CANDIDATES_PER_ROW = 2;
 
-  /** The extensions of more undecided items cost more to list than the whole lattice. */
-  private static final int MAX_REGION_COUNT = 512;
+  /** A level with more left-hand sides, times the words of a set, is not visited whole. */
+  private static final int MAX_LEVEL_WORD_COUNT = 1 << 21;
 
   private static final int SLICE_SIZE = 1024;
 
@@ -98,8 +99,13 @@ final class CandidateLister {
             workers.getMinMemoryBudget().totalBytes()
                 / POOL_BYTES_PER_CANDIDATE_WORD
                 / empty.words().length);
-    if (COMPACTION_DIVISOR * (state.getAddedSetCount() - compactedSetCount)
-        > state.cover.countSets()) {
+    boolean visitsLevels =
+        LevelEnumerator.countWidestLevel(columns.size(), level) * empty.words().length
+            <= Math.min(MAX_LEVEL_WORD_COUNT, state.getBatchSize());
+    // Redundant sets cost a visit of the levels less than their removal.
+    if ((!visitsLevels || !state.canUnpackCover())
+        && COMPACTION_DIVISOR * (state.getAddedSetCount() - compactedSetCount)
+            > state.cover.countSets()) {
       compactedSetCount = state.getAddedSetCount();
       state.compactCover();
     }
@@ -111,21 +117,14 @@ final class CandidateLister {
       candidatesByPart.clear();
     }
     AtomicLong freeCount = new AtomicLong(limit);
+    Region whole = new Region(empty, columns, level);
+    List<Region> parts = whole.splitRegion();
     Futures.mapConcurrently(
-            listParts(columns), job.compute.getThreadCount(), part -> listPart(part, freeCount))
+            visitsLevels ? List.of(whole) : parts.subList(1, parts.size()).reversed(),
+            job.compute.getThreadCount(),
+            part -> listPart(part, freeCount))
         .forEach(open::addAll);
-    return freeCount.get() < 0 ? null : open.stream().distinct().toList();
-  }
-
-  /** Returns regions that have all extensions of the undecided items, and may overlap. */
-  private List<Region> listParts(ColumnSet columns) {
-    List<ColumnSet> lhsList = new ArrayList<>(undecidedRhs.keySet());
-    lhsList.removeIf(lhs -> empty.equals(undecidedRhs.get(lhs)) || !columns.containsAll(lhs));
-    if (lhsList.size() <= MAX_REGION_COUNT && !lhsList.contains(empty)) {
-      return lhsList.stream().map(lhs -> new Region(lhs, columns.minus(lhs), level)).toList();
-    }
-    List<Region> parts = new Region(empty, columns, level).splitRegion();
-    return parts.subList(1, parts.size()).reversed();
+    return freeCount.get() < 0 ? null : open;
   }
 
   /** Makes {@code freeCount} negative if the candidates of {@code part} exceed it. */
@@ -136,7 +135,11 @@ final class CandidateLister {
     Candidates found = candidatesByPart.get(part);
     if (found == null || found.overflowed()) {
       found =
-          CandidateEnumerator.enumerateCandidates(state.cover, part, freeCount.get(), job.compute);
+          part.required().isEmpty()
+              ? LevelEnumerator.enumerateCandidates(
+                  state.cover, part.allowed(), level, freeCount.get(), job.compute)
+              : CandidateEnumerator.enumerateCandidates(
+                  state.cover, part, freeCount.get(), job.compute);
       candidatesByPart.put(part, found);
       job.statistics.addCount("enumerated_candidates", found.items().size());
     }

@@ -23,6 +23,9 @@ final class RouteSearch {
   /** The share of the pairs on which a projection is planned. */
   private static final double TRIAL_SHARE = 1.0 / 256;
 
+  /** A trial of fewer rows has left out most buckets as too large. */
+  private static final double MIN_TRIAL_SHARE = TRIAL_SHARE / 2;
+
   /** With a larger share of the table in one bucket, a trial misses too many candidate pairs. */
   private static final double MAX_TRIED_BUCKET_SHARE = 1.0 / 128;
 
@@ -101,9 +104,13 @@ final class RouteSearch {
         Math.max(
             (double) session.config.minHeavyRowCount(), MAX_TRIED_BUCKET_SHARE * session.rowCount);
     ProjectedSearch projected = new ProjectedSearch(session, state, shuffler, route);
+    RouteShuffler.Rows trial = shuffler.selectPilot(route, rowCounts, TRIAL_SHARE);
     Projection projection =
-        relaxes && Arrays.stream(rowCounts).allMatch(count -> count <= maxRowCount)
-            ? projected.planProjection(shuffler.selectPilot(route, rowCounts, TRIAL_SHARE))
+        relaxes
+                && Arrays.stream(rowCounts).allMatch(count -> count <= maxRowCount)
+                && Arrays.stream(trial.rowCounts()).sum()
+                    >= MIN_TRIAL_SHARE * Arrays.stream(rowCounts).sum()
+            ? projected.planProjection(trial)
             : projected.createExactProjection();
     ProjectedSearch.Outcome outcome = projected.findCandidatePairs(rowCounts, projection);
     List<Item> undecided = new ArrayList<>(outcome.undecided());

@@ -92,8 +92,15 @@ final class RouteShuffler {
     double[] selected = new double[rowCounts.length];
     double limit =
         Math.max((double) job.config.minHeavyRowCount(), MAX_PILOT_BUCKET_SHARE * job.rowCount);
+    // By rows, since a column of few values leaves most buckets empty.
+    double missingRowCount =
+        share
+            * IntStream.range(0, sampled.length)
+                .mapToDouble(i -> sampled[i] ? 0 : rowCounts[i])
+                .sum();
     for (int i = 0; i < selected.length; i++) {
-      whole[i] = !sampled[i] && rowCounts[i] <= limit && i < share * selected.length;
+      whole[i] = !sampled[i] && rowCounts[i] <= limit && missingRowCount > 0;
+      missingRowCount -= whole[i] ? rowCounts[i] : 0;
       selected[i] = whole[i] ? rowCounts[i] : sampled[i] ? rowCounts[i] / divisor : 0;
     }
     ShuffleKey key = createKey(route);
@@ -201,11 +208,11 @@ final class RouteShuffler {
     double recordBytes = layout.getPlannedBytes();
     state.addWork((long) (RegionSearch.WORK_PER_SHUFFLED_ROW * rowCount));
     return new ShufflePlan(
-            plans,
-            Arrays.stream(rowCounts).map(count -> count * recordBytes).toArray(),
-            route.columns().isEmpty()
-                ? 1
-                : shuffler.chooseReducerCount(rowCount, rowCount * recordBytes));
+        plans,
+        Arrays.stream(rowCounts).map(count -> count * recordBytes).toArray(),
+        route.columns().isEmpty()
+            ? 1
+            : shuffler.chooseReducerCount(rowCount, rowCount * recordBytes));
   }
 
   double getWideBytes(Route route) {
