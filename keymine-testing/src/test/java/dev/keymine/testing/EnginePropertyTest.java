@@ -75,7 +75,9 @@ class EnginePropertyTest {
           checkJobs(
               table, drawScenario(random, 32), List.of(drawJob(table, random)), random, directory);
         });
+
     assertCounted("later_tasks", 20);
+    assertCounted("bytes_saved_by_compression", 5);
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.function.LongSupplier;
  * @param maxConflictCount the most conflicting fingerprints of a narrow shuffle that are all
  *     followed up
  * @param minPilotBytes a shuffle of this size tries a small wave first
+ * @param minCompressedBytes a smaller block of records is sent as it is
  * @param shortJobWorkPerThread a search of more work for each thread also searches bounded passes
  *     of low levels
  * @param overlapsBoundedPass whether the bounded pass of a large table may run beside the main
@@ -49,6 +50,7 @@ public record SearchConfig(
     long maxGroupRowCount,
     int maxConflictCount,
     long minPilotBytes,
+    long minCompressedBytes,
     ShuffleMode shuffleMode,
     RoundLimits validation,
     Duration checkpointInterval,
@@ -74,6 +76,7 @@ public record SearchConfig(
               .setMinNearRuleRowCount(0)
               .setMaxGroupRowCount(1 << 13)
               .setMinPilotBytes(16 << 10)
+              .setMinCompressedBytes(0)
               .setShuffleMode(ShuffleMode.WIDE)
               .setCheckpointInterval(Duration.ofMillis(200))
               .setShortJobWorkPerThread(20_000)
@@ -115,6 +118,7 @@ public record SearchConfig(
     private long maxGroupRowCount = Long.MAX_VALUE;
     private int maxConflictCount = 1 << 14;
     private long minPilotBytes = 64 << 20;
+    private long minCompressedBytes = 24 << 10;
     private ShuffleMode shuffleMode = ShuffleMode.CHEAPEST;
     private RoundLimits validation = RoundLimits.DEFAULT;
     private Duration checkpointInterval = Duration.ofSeconds(1);
@@ -188,6 +192,11 @@ public record SearchConfig(
 
     public Builder setMinPilotBytes(long minPilotBytes) {
       this.minPilotBytes = minPilotBytes;
+      return this;
+    }
+
+    public Builder setMinCompressedBytes(long minCompressedBytes) {
+      this.minCompressedBytes = minCompressedBytes;
       return this;
     }
 
@@ -265,6 +274,7 @@ public record SearchConfig(
           maxGroupRowCount,
           maxConflictCount,
           minPilotBytes,
+          minCompressedBytes,
           shuffleMode,
           validation,
           checkpointInterval,

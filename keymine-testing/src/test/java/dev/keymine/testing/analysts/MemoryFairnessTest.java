@@ -68,7 +68,16 @@ class MemoryFairnessTest {
             .call(
                 WORKER_ID,
                 new LoadTask(
-                    tag, 1, new long[0], 0, List.of(), new int[0], recordBytes, List.of(), null));
+                    tag,
+                    1,
+                    new long[0],
+                    0,
+                    List.of(),
+                    new int[0],
+                    recordBytes,
+                    List.of(),
+                    null,
+                    0));
         tags.add(tag);
       } catch (KeymineException e) {
         assertThat(e.getCode()).isEqualTo(ErrorCode.MEMORY_EXHAUSTED);

@@ -6,6 +6,7 @@ import dev.keymine.engine.driver.JobLeases;
 import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.engine.shuffle.protocol.LoadTask;
 import dev.keymine.engine.shuffle.protocol.PackRows;
+import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.record.RecordLayout;
 import java.util.ArrayList;
@@ -20,9 +21,13 @@ import org.jspecify.annotations.Nullable;
  * reads all of one such set, so that the outputs from before and after a fault never mix.
  */
 final class StageOutputs {
+  /** A holder's stream must have this many of the smallest compressed blocks to repay its plan. */
+  private static final int MIN_COMPRESSED_BLOCK_COUNT = 256;
+
   private final ClusterSession session;
   private final List<StreamPlan> streams;
   private final Supplier<@Nullable RecordLayout> choosePartialLayout;
+  private final long minCompressedBytes;
   private final long stageId;
   private final short[] rangeByBucket;
   private final List<String> relayIds;
@@ -40,6 +45,12 @@ final class StageOutputs {
     this.session = session;
     this.stageId = stageId;
     streams = plan.streams();
+    double holderBytes = plan.sumBytes() / session.placement.getSplitsByWorker().size();
+    minCompressedBytes =
+        holderBytes / streams.size() / MIN_COMPRESSED_BLOCK_COUNT
+                >= session.config.minCompressedBytes()
+            ? session.config.minCompressedBytes()
+            : PullSlice.UNCOMPRESSED;
     choosePartialLayout = plan.choosePartialLayout();
     relayIds = session.stages.planRelays(plan.reducerCount());
     recordCountsByStream = new long[streams.size()][ranges.count()];
@@ -126,17 +137,16 @@ final class StageOutputs {
     long[] recordCounts = new long[streams.size()];
     int[] bounds = getBounds(task.start(), task.end());
     RecordLayout partialLayout = choosePartialLayout.get();
-    long bytes = 0;
+    long recordBytes = 0;
     for (int stream = 0; stream < recordCounts.length; stream++) {
       recordCounts[stream] = countRecords(stream, bounds);
-      bytes +=
+      recordBytes +=
           recordCounts[stream]
               * Objects.requireNonNullElse(partialLayout, streams.get(stream).layout())
                   .getByteCount();
     }
     lease.addWorker(workerId);
-    session.client.call(
-        workerId,
+    LoadTask request =
         new LoadTask(
             session.tag,
             lease.id,
@@ -146,8 +156,11 @@ final class StageOutputs {
             bounds,
             (long) task.bytes(),
             relayIds,
-            partialLayout));
+            partialLayout,
+            minCompressedBytes);
+    long bytes = session.client.call(workerId, request).receivedBytes();
     session.statistics.countReceivedBytes(workerId, bytes);
+    session.statistics.addCount("bytes_saved_by_compression", recordBytes - bytes);
     return new LoadedTask(
         workerId,
         lease.id,

@@ -2,7 +2,6 @@ package dev.keymine.engine.shuffle.protocol;
 
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.kernel.record.RecordLayout;
-import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param relayIds the workers of the relay grid, or none to call the holders directly
  * @param partialLayout if present, the fields of the only stream that are pulled now. The reducer
  *     may fetch the others while it keeps the task.
+ * @param minCompressedBytes as in {@link PullSlice}, for the slices of other workers
  */
 public record LoadTask(
     JobTag tag,
@@ -27,8 +27,12 @@ public record LoadTask(
     int[] rangeBounds,
     long plannedBytes,
     List<String> relayIds,
-    @Nullable RecordLayout partialLayout)
-    implements Request<Acknowledgement> {
+    @Nullable RecordLayout partialLayout,
+    long minCompressedBytes)
+    implements Request<LoadTask.Reply> {
+
+  /** {@code receivedBytes} is the size of the blocks as the holders have sent them. */
+  public record Reply(long receivedBytes) {}
 
   public record Output(String holderId, long outputId) {}
 }

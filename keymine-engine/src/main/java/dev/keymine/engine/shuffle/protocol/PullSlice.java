@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param layout if present, the fields of the only stream that are sent. It does not change the
  *     records of a page, nor their order.
  * @param recordIndexes if present, the only records of the page that are sent
+ * @param minCompressedBytes the holder may compress a block of this size, unless it is {@link
+ *     #UNCOMPRESSED}
  */
 public record PullSlice(
     JobTag tag,
@@ -26,19 +28,23 @@ public record PullSlice(
     int endRange,
     int firstRun,
     @Nullable RecordLayout layout,
-    int @Nullable [] recordIndexes)
+    int @Nullable [] recordIndexes,
+    long minCompressedBytes)
     implements Request<PullSlice.Page>, RelayRouter.Payload, BulkRequest {
 
-  /** Returns the request for other fields or records of the same page. */
+  public static final long UNCOMPRESSED = Long.MAX_VALUE;
+
+  /** Returns the request for other fields or records of the same page, uncompressed. */
   public PullSlice selectRecords(RecordLayout fields, int @Nullable [] indexes) {
-    return new PullSlice(tag, stageId, outputId, startRange, endRange, firstRun, fields, indexes);
+    return new PullSlice(
+        tag, stageId, outputId, startRange, endRange, firstRun, fields, indexes, UNCOMPRESSED);
   }
 
   /** {@code nextRun} is -1 in the last page. */
   public record Page(List<Block> blocks, int nextRun) {}
 
-  /** Records of one stream. */
-  public record Block(int streamIndex, ByteSlice records) {}
+  /** Records of one stream, or if {@code compressed} a {@code PageCompressor}'s form of them. */
+  public record Block(int streamIndex, ByteSlice records, boolean compressed) {}
 
   /** Makes a relay send {@code request} to {@code holderId}. */
   public record Relayed(JobTag tag, String holderId, PullSlice request)

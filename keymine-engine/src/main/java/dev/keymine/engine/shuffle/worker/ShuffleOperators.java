@@ -40,7 +40,7 @@ public final class ShuffleOperators {
     router.register(
         PullSlice.Relayed.class,
         envelope -> relay.forwardThrottled(envelope.holderId(), envelope.request()));
-    router.registerAction(LoadTask.class, this::loadTask);
+    router.register(LoadTask.class, this::loadTask);
     router.registerAction(ReleaseLease.class, this::releaseLease);
     router.register(
         GatherSplits.class, request -> getGatheredSplits(request.tag()).gatherSplits(request));
@@ -97,7 +97,7 @@ public final class ShuffleOperators {
         .readPage(request);
   }
 
-  private void loadTask(LoadTask request) {
+  private LoadTask.Reply loadTask(LoadTask request) {
     releaseClosedLeases(request.tag(), request.taskId(), request.openIds());
     TaskRecords records =
         context
@@ -107,7 +107,7 @@ public final class ShuffleOperators {
                 new LeaseKey(request.taskId()),
                 TaskRecords.class,
                 () -> new TaskRecords(context.getMemory(request.tag())));
-    new TaskLoader(context, request, records).loadSlices();
+    return new TaskLoader(context, request, records).loadSlices();
   }
 
   private void releaseLease(ReleaseLease request) {

@@ -1,9 +1,13 @@
 package dev.keymine.engine.shuffle.worker;
 
+import dev.keymine.engine.shuffle.codec.PageCompressor;
 import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.rpc.ByteSlice;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,9 @@ final class SlicePacker {
   private final int rowWordCount;
   private final long @Nullable [][] rowsByChunk;
 
+  /** By the columns that are sent. The first block of such records is the sample of each. */
+  private final Map<String, PageCompressor> compressors = new ConcurrentHashMap<>();
+
   /** Keeps the compiler from removing the loads of a batch. */
   @SuppressWarnings("UnusedVariable")
   private long loadedWords;
@@ -57,7 +64,23 @@ final class SlicePacker {
     return storedBytes / storedLayout.getByteCount() * layout.getByteCount();
   }
 
-  /** {@code stored} is what the runs hold for a page. The others are as in {@link PullSlice}. */
+  /** {@code stored} is what the runs hold for the page of {@code request}. */
+  PullSlice.Block packBlock(int streamIndex, ByteSlice stored, PullSlice request) {
+    ByteSlice records = packRecords(stored, request.layout(), request.recordIndexes());
+    if (records.length() >= request.minCompressedBytes()) {
+      RecordLayout fields = Objects.requireNonNullElse(request.layout(), layout);
+      PageCompressor compressor =
+          compressors.computeIfAbsent(
+              Arrays.toString(fields.columnIndexes()),
+              _ -> PageCompressor.planCompressor(fields, records));
+      ByteSlice compressed = compressor.isPlain() ? records : compressor.compressPage(records);
+      if (compressed.length() < records.length()) {
+        return new PullSlice.Block(streamIndex, compressed, /* compressed= */ true);
+      }
+    }
+    return new PullSlice.Block(streamIndex, records, /* compressed= */ false);
+  }
+
   ByteSlice packRecords(ByteSlice stored, @Nullable RecordLayout fields, int @Nullable [] indexes) {
     ByteSlice selected = indexes == null ? stored : selectRecords(stored, indexes);
     if (rowsByChunk == null && fields == null) {

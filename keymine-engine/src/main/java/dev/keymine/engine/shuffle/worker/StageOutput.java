@@ -125,11 +125,9 @@ public final class StageOutput {
       ByteSlice stored = copyRanges(streamRuns, request.startRange(), request.endRange());
       SlicePacker packer = pagePackers.get(streamIndex);
       blocks.add(
-          new PullSlice.Block(
-              streamIndex,
-              packer == null
-                  ? stored
-                  : packer.packRecords(stored, request.layout(), request.recordIndexes())));
+          packer == null
+              ? new PullSlice.Block(streamIndex, stored, /* compressed= */ false)
+              : packer.packBlock(streamIndex, stored, request));
     });
     return new PullSlice.Page(blocks, nextRun);
   }

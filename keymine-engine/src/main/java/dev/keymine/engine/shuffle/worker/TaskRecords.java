@@ -90,17 +90,15 @@ public final class TaskRecords implements JobRegistry.Resource {
     }
   }
 
-  /** Ignores a repeated page. */
-  synchronized void addPage(String holderId, PullSlice request, PullSlice.Page page) {
-    for (PullSlice.Block block : page.blocks()) {
-      BlockId id =
-          new BlockId(
-              request.outputId(), request.startRange(), request.firstRun(), block.streamIndex());
-      if (!blocks.containsKey(id)) {
-        reserve(receivedBytes + block.records().length());
-        blocks.put(id, new PulledBlock(holderId, request, block.records()));
-        receivedBytes += block.records().length();
-      }
+  /** Ignores a repeated block. */
+  synchronized void addBlock(int streamIndex, PulledBlock block) {
+    PullSlice request = block.request;
+    BlockId id =
+        new BlockId(request.outputId(), request.startRange(), request.firstRun(), streamIndex);
+    if (!blocks.containsKey(id)) {
+      reserve(receivedBytes + block.records.length());
+      blocks.put(id, block);
+      receivedBytes += block.records.length();
     }
   }
 

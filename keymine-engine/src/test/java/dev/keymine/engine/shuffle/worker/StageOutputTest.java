@@ -92,7 +92,7 @@ class StageOutputTest {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     for (int run = 0; run >= 0; ) {
       PullSlice.Page page =
-          output.readPage(new PullSlice(tag, 1, output.outputId, 1, 3, run, null, null));
+          output.readPage(new PullSlice(tag, 1, output.outputId, 1, 3, run, null, null, 0));
       page.blocks()
           .forEach(block -> bytes.write(block.records().data(), 0, block.records().length()));
       run = page.nextRun();

@@ -1,0 +1,125 @@
+package dev.keymine.engine.shuffle.codec;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.kernel.record.RecordLayout;
+import dev.keymine.rpc.ByteSlice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Compresses pages of byte-aligned records by one division of their fields into {@link
+ * FieldGroup}s. Any division is lossless for any records. A compressed page has its division, and a
+ * checksum of its records. Immutable.
+ */
+public final class PageCompressor {
+  private final int recordBytes;
+  private final List<FieldGroup> groups;
+
+  private PageCompressor(int recordBytes, List<FieldGroup> groups) {
+    this.recordBytes = recordBytes;
+    this.groups = groups;
+  }
+
+  /** Returns a compressor for pages like {@code records}, which must not be empty. */
+  public static PageCompressor planCompressor(RecordLayout layout, ByteSlice records) {
+    int count = Math.min(GroupPlanner.MAX_RECORD_COUNT, records.length() / layout.getByteCount());
+    RecordBatch batch = new RecordBatch(layout.getByteCount(), count);
+    batch.loadRecords(records, 0, count);
+    GroupPlanner planner = new GroupPlanner(count);
+
+    int offset = 0;
+    for (int end : layout.offsets()) {
+      while (offset < end) {
+        FieldGroup.Field field =
+            new FieldGroup.Field(offset, Math.min(GroupPlanner.MAX_FIELD_BITS, end - offset));
+        long[] values = new long[count];
+        batch.extractValues(List.of(field), values);
+        planner.addField(field, values);
+        offset += field.bits();
+      }
+    }
+    return new PageCompressor(layout.getByteCount(), planner.planGroups());
+  }
+
+  /** Returns whether this compressor only copies the bits of all fields. */
+  public boolean isPlain() {
+    return groups.stream().allMatch(group -> group.method() == FieldGroup.Method.PLAIN);
+  }
+
+  /** The bits that pad each of {@code records} to whole bytes must be 0. */
+  public ByteSlice compressPage(ByteSlice records) {
+    int count = records.length() / recordBytes;
+    int batchSize = computeBatchSize(count);
+    BitStream target = new BitStream(records.length() / 8 * 5 + batchSize * Long.BYTES);
+    target.writeValue(computeChecksum(records), Integer.SIZE);
+    target.writeValue(count, Integer.SIZE);
+    target.writeValue(recordBytes, Integer.SIZE);
+    target.writeValue(groups.size(), Integer.SIZE);
+    for (FieldGroup group : groups) {
+      group.writeGroup(target, countOffsetBits(recordBytes));
+    }
+
+    RecordBatch batch = new RecordBatch(recordBytes, batchSize);
+    GroupCoder coder = new GroupCoder(target, batchSize);
+    long[] values = new long[batchSize];
+    for (int start = 0; start < count; start += batchSize) {
+      int size = Math.min(batchSize, count - start);
+      batch.loadRecords(records, start, size);
+      for (FieldGroup group : groups) {
+        batch.extractValues(group.fields(), values);
+        coder.writeValues(group, values, size, 0);
+      }
+    }
+    return target.toSlice();
+  }
+
+  /** Throws {@code STATE_LOST} if the records do not have their checksum. */
+  public static ByteSlice decompressPage(ByteSlice page) {
+    BitStream source = new BitStream(page);
+    long checksum = source.readValue(Integer.SIZE);
+    int count = (int) source.readValue(Integer.SIZE);
+    int recordBytes = (int) source.readValue(Integer.SIZE);
+    List<FieldGroup> groups = new ArrayList<>();
+    for (long rest = source.readValue(Integer.SIZE); rest > 0; rest--) {
+      groups.add(FieldGroup.readGroup(source, countOffsetBits(recordBytes)));
+    }
+
+    ByteSlice records = ByteSlice.allocate(Math.multiplyExact(count, recordBytes));
+    int batchSize = computeBatchSize(count);
+    RecordBatch batch = new RecordBatch(recordBytes, batchSize);
+    GroupCoder coder = new GroupCoder(source, batchSize);
+    long[] values = new long[batchSize];
+    for (int start = 0; start < count; start += batchSize) {
+      int size = Math.min(batchSize, count - start);
+      batch.clearRecords(size);
+      for (FieldGroup group : groups) {
+        coder.readValues(group, values, size, 0);
+        batch.insertValues(group.fields(), values);
+      }
+      batch.storeRecords(records, start);
+    }
+
+    if (computeChecksum(records) != checksum) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST,
+          "The %d decompressed records of a page lack checksum=%x".formatted(count, checksum));
+    }
+    return records;
+  }
+
+  private static int computeBatchSize(int count) {
+    return Math.ceilDiv(count, Math.max(1, Math.ceilDiv(count, BitStream.MAX_LIST_SIZE)));
+  }
+
+  private static int countOffsetBits(int recordBytes) {
+    return BitStream.countBits((long) recordBytes * Byte.SIZE);
+  }
+
+  private static long computeChecksum(ByteSlice records) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(records.data(), records.offset(), records.length());
+    return checksum.getValue();
+  }
+}
