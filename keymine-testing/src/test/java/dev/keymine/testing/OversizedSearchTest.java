@@ -12,6 +12,7 @@ import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.result.ResultRequests;
 import dev.keymine.engine.search.CheckpointEntry;
+import dev.keymine.engine.search.FinishedSteps;
 import dev.keymine.engine.search.SearchFacts;
 import dev.keymine.engine.search.state.FinishedRegions;
 import dev.keymine.engine.search.state.OpenCandidates;
@@ -232,7 +233,7 @@ class OversizedSearchTest {
     SavedCheckpoint.ofEntries(
             new CheckpointEntry.Sets(sets, /* compacted= */ true),
             new CheckpointEntry.Facts(
-                new SearchFacts(space, true, List.of(), List.of(), List.of())),
+                new SearchFacts(space, true, List.of(), List.of(), List.of()), FinishedSteps.NONE),
             new CheckpointEntry.Finished(
                 FinishedRegions.LEVEL_ONE.addLevel(level), OpenPivots.NONE, OpenCandidates.NONE))
         .storeOnWorker(cluster, FaultyCluster.getWorkerId(1), createTag("resumed", 1));

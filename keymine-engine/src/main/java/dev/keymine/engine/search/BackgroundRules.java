@@ -29,8 +29,8 @@ final class BackgroundRules {
   private final long sampleMemoryBytes;
   private @Nullable Attempt attempt;
 
-  @GuardedBy("this")
-  private @Nullable RealRules rules;
+  /** A checkpoint reads it without waiting for the report of an interim result. */
+  private volatile @Nullable RealRules rules;
 
   @GuardedBy("this")
   private @Nullable JobOutcome interimOutcome;
@@ -69,6 +69,11 @@ final class BackgroundRules {
     this.session = session;
     this.columnIndexes = columnIndexes;
     this.sampleMemoryBytes = sampleMemoryBytes;
+  }
+
+  /** Adopts the rules of a checkpoint, if it has them. No attempt may be running. */
+  void restoreRules(@Nullable RealRules saved) {
+    rules = saved == null ? rules : saved;
   }
 
   /** Starts to sample the current encoding and to judge the sample, unless the rules are known. */
@@ -118,20 +123,21 @@ final class BackgroundRules {
   }
 
   /** Returns null until an attempt has finished. */
-  synchronized @Nullable RealRules getRules() {
+  @Nullable RealRules getRules() {
     return rules;
   }
 
   /** Reports {@code outcome} with the rules, and again once they are found if they are not yet. */
   synchronized void reportInterimResult(JobOutcome outcome) {
-    interimOutcome = rules == null ? outcome : null;
+    RealRules found = rules;
+    interimOutcome = found == null ? outcome : null;
     session.listener.reportInterimResult(
-        rules == null
+        found == null
             ? outcome
             : new JobOutcome(
                 outcome.partialReason(),
                 outcome.unreachableShards(),
-                outcome.result().withRules(rules),
+                outcome.result().withRules(found),
                 session.statistics.getStatistics()));
   }
 

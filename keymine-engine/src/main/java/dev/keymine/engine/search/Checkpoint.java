@@ -25,6 +25,7 @@ import java.util.function.Supplier;
  */
 public record Checkpoint(
     SearchFacts facts,
+    FinishedSteps steps,
     FinishedRegions finished,
     OpenPivots openPivots,
     OpenCandidates openCandidates,
@@ -34,19 +35,20 @@ public record Checkpoint(
 
   /** Returns the checkpoint that the required ones of {@code entries} describe. */
   public static Checkpoint fromEntries(List<CheckpointEntry> entries) {
-    SearchFacts facts = null;
+    CheckpointEntry.Facts facts = null;
     CheckpointEntry.Finished finished = null;
     List<Sets> cover = new ArrayList<>();
     for (CheckpointEntry entry : entries) {
       switch (entry) {
-        case CheckpointEntry.Facts part -> facts = part.facts();
+        case CheckpointEntry.Facts part -> facts = part;
         case CheckpointEntry.Finished part -> finished = part;
         case Sets part -> cover.add(part);
         case CheckpointEntry.Output _ -> {}
       }
     }
     return new Checkpoint(
-        Objects.requireNonNull(facts),
+        Objects.requireNonNull(facts).facts(),
+        facts.steps(),
         Objects.requireNonNull(finished).regions(),
         finished.openPivots(),
         finished.openCandidates(),
@@ -63,7 +65,8 @@ public record Checkpoint(
       List<Sets> cover = new ArrayList<>();
       runs.forEach(run -> cover.add(new Sets(run.sets(), run.compacted())));
       cover.add(new Sets(PackedSets.packSets(list.toArrays(), compute), /* compacted= */ false));
-      return new Checkpoint(facts, finished, OpenPivots.NONE, OpenCandidates.NONE, cover);
+      return new Checkpoint(
+          facts, FinishedSteps.NONE, finished, OpenPivots.NONE, OpenCandidates.NONE, cover);
     };
   }
 
@@ -84,6 +87,7 @@ public record Checkpoint(
     }
     return new Checkpoint(
         facts.reduceToLevelOne(),
+        FinishedSteps.NONE,
         FinishedRegions.LEVEL_ONE,
         OpenPivots.NONE,
         OpenCandidates.NONE,

@@ -12,7 +12,7 @@ import dev.keymine.rpc.codec.StoredCodec;
 /** An entry of a search's log. Only the build that wrote it reads it. */
 public sealed interface CheckpointEntry {
   /** Exactly once in a checkpoint. */
-  record Facts(SearchFacts facts) implements CheckpointEntry {}
+  record Facts(SearchFacts facts, FinishedSteps steps) implements CheckpointEntry {}
 
   /** Exactly once in a checkpoint. */
   record Finished(FinishedRegions regions, OpenPivots openPivots, OpenCandidates openCandidates)

@@ -74,8 +74,10 @@ final class LatticeSearch implements AutoCloseable {
   /** Whether {@link #levelOneCheckpoint} is an earlier driver's, with the sets of any pass. */
   private boolean resumed;
 
+  /** Its rules are not kept up to date, since {@link #rules} has them. */
+  private volatile FinishedSteps steps = FinishedSteps.NONE;
+
   private boolean ranked;
-  private boolean nearRulesDecided;
   private boolean allLevelsTooLarge;
   private boolean singleLevelsOnly;
   private int deepestLevelBound;
@@ -200,12 +202,12 @@ final class LatticeSearch implements AutoCloseable {
       rankingSample.releaseStorage();
     }
     rankingSample = fullSample;
-    if (targetLevel > 0 && session.listener.needsRanking()) {
-      rules.startAttempt(shuffler);
-    }
     history.loadBaseline(sample);
     if (state == null && seedState == null) {
       progressLog.restoreCheckpoint(this::restoreCheckpointIfItFits);
+    }
+    if (targetLevel > 0 && session.listener.needsRanking()) {
+      rules.startAttempt(shuffler);
     }
     if (state == null) {
       if (seedState == null) {
@@ -251,8 +253,7 @@ final class LatticeSearch implements AutoCloseable {
       // The agree sets and the items of deeper levels give way to the next whole level.
       restoreCheckpoint(
           Objects.requireNonNull(levelOneCheckpoint).get().reduceToLevelOne(session.compute));
-
-      saveProgress();
+      recordSteps(steps.withSingleChecks(false));
       allLevelsTooLarge = true;
       searchPasses(sample);
     }
@@ -277,9 +278,10 @@ final class LatticeSearch implements AutoCloseable {
               regions.getFingerprintValidator(),
               costs);
       stallGuard = new StallGuard(nanoClock, costs, basis, isOverdue);
-      if (basis.searchLattice(targetLevel, isOverdue)) {
+      if (!steps.hasTriedSingleChecks() && basis.searchLattice(targetLevel, isOverdue)) {
         searchState.finished = searchState.finished.addLevel(targetLevel);
       }
+      recordSteps(steps.withSingleChecks(true));
     }
     storeFinishedLevels();
     if (!hasReachedTarget()) {
@@ -382,12 +384,14 @@ final class LatticeSearch implements AutoCloseable {
         level == PairRegion.UNLIMITED ? "Regions of all levels" : "Candidates up to level " + level,
         pass.reason());
     // Before a large table's bounded pass too, whose costliest candidates extend those rules.
-    if (targetLevel == PairRegion.UNLIMITED && level > getCheckedLevel() + 1 && !nearRulesDecided) {
+    if (targetLevel == PairRegion.UNLIMITED
+        && level > getCheckedLevel() + 1
+        && !steps.hasDecidedNearRules()) {
       if (pass.backgroundLevel() == 0) {
         NearRuleSearch.decideRules(
             session, searchState, Objects.requireNonNull(lastSample), regions);
       }
-      nearRulesDecided = true;
+      recordSteps(steps.withNearRules());
     }
     PassProgress progress =
         level == targetLevel && mainProgress != null
@@ -493,10 +497,15 @@ final class LatticeSearch implements AutoCloseable {
             });
   }
 
+  private void recordSteps(FinishedSteps finishedSteps) {
+    steps = finishedSteps;
+    saveProgress();
+  }
+
   private void saveProgress() {
     SearchState searchState = state == null ? seedState : state;
     if (searchState != null) {
-      searchState.runIfUnused(() -> progressLog.recordState(searchState));
+      searchState.runIfUnused(() -> progressLog.recordState(searchState, steps.withRules(rules.getRules())));
     }
   }
 
@@ -504,6 +513,8 @@ final class LatticeSearch implements AutoCloseable {
   private boolean restoreCheckpointIfItFits(Checkpoint checkpoint) {
     try {
       restoreCheckpoint(checkpoint);
+      steps = checkpoint.steps();
+      rules.restoreRules(steps.rules());
       resumed = checkpoint.facts().hasReducedColumns();
       session.statistics.addCount("checkpoints_restored", 1);
       return true;

@@ -80,7 +80,7 @@ final class ProgressLog implements AutoCloseable {
   private long dueNanos;
 
   /** {@code facts} are from an earlier moment of {@code state}. */
-  private record Source(SearchState state, SearchFacts facts) {}
+  private record Source(SearchState state, CheckpointEntry.Facts facts) {}
 
   /** An entry that gets a new id whenever its content changes. */
   private static final class ReplacedEntry {
@@ -108,11 +108,12 @@ final class ProgressLog implements AutoCloseable {
   }
 
   /**
-   * Makes later checkpoints have the present facts of {@code state}, whose items no other thread
-   * may change meanwhile. They follow its cover and its finished regions without a call.
+   * Makes later checkpoints have {@code steps} and the present facts of {@code state}, whose items
+   * no other thread may change meanwhile. They follow its cover and its finished regions without a
+   * call.
    */
-  synchronized void recordState(SearchState state) {
-    source = new Source(state, SearchFacts.captureFacts(state));
+  synchronized void recordState(SearchState state, FinishedSteps steps) {
+    source = new Source(state, new CheckpointEntry.Facts(SearchFacts.captureFacts(state), steps));
     saveIfDue();
   }
 
@@ -236,7 +237,7 @@ final class ProgressLog implements AutoCloseable {
     FinishedRegions finished = source.state.finished;
     List<LazyEntry> entries =
         new ArrayList<>(coverEntries.listEntries(source.state.cover.getContents()));
-    entries.add(factsEntry.updateContent(new CheckpointEntry.Facts(source.facts)));
+    entries.add(factsEntry.updateContent(source.facts));
     entries.add(
         finishedEntry.updateContent(
             new CheckpointEntry.Finished(finished, openPivots, openCandidates)));
@@ -246,7 +247,8 @@ final class ProgressLog implements AutoCloseable {
     writer.saveCheckpoint(
         entries,
         requiredCount,
-        measureProgress(source.facts, finished)
+        measureProgress(source.facts.facts(), finished)
+            + source.facts.steps().countSteps()
             + openPivots.finishedTaskCount()
             + openCandidates.finishedRouteCount()
             + outputEntries.size());
