@@ -444,7 +444,7 @@ final class LatticeSearch implements AutoCloseable {
             Objects.requireNonNull(results).counts(),
             progress.equals(mainProgress) ? remainingBoundedPassSeconds : -1);
     session.statistics.setSearchProgress(report);
-    session.log.logDetail(() -> "%s job_ms=%d".formatted(report, getElapsedNanos() / 1_000_000));
+    session.log.logDetail(() -> "%s position=%.2f job_ms=%d".formatted(report, progress.getPosition(), getElapsedNanos() / 1_000_000));
   }
 
   private void storeLevels(int level) {

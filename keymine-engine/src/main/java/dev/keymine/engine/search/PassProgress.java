@@ -100,6 +100,10 @@ final class PassProgress implements RegionScheduler.Listener {
     return (int) position;
   }
 
+  synchronized double getPosition() {
+    return position;
+  }
+
   synchronized int getPivotCount() {
     return pivotCount;
   }

@@ -49,6 +49,12 @@ public final class FaultBenchmark implements Callable<Integer> {
   double minSpeed = 1;
 
   @Option(
+      names = "--first-core",
+      paramLabel = "INDEX",
+      description = "Pin each worker to one core, from this one on.")
+  int firstCoreIndex = -1;
+
+  @Option(
       names = "--scenarios",
       split = ",",
       paramLabel = "NAME",
@@ -120,16 +126,16 @@ public final class FaultBenchmark implements Callable<Integer> {
     System.out.printf("%s, with logs in %s%n", scenario, directory.resolve("cluster/logs"));
     ClusterSettings settings =
         new ClusterSettings(
-            workerCount, 1, directory.resolve("data"), false, workerHeapMib << 20, 0, 0, false);
+            workerCount, 1, directory.resolve("data"), false, workerHeapMib << 20, 0, firstCoreIndex < 0 ? 0 : 1, false);
     FaultRun.Outcome outcome;
     try (FaultRun run = new FaultRun(directory, settings, cache.launcher(), workerOptions)) {
-      run.startCluster(tableDirectory, minSpeed);
+      run.startCluster(tableDirectory, minSpeed, firstCoreIndex);
       scenario.prepareCluster(run);
       List<String> options = new ArrayList<>(jobOptions);
       options.add("--timeout=" + timeoutSeconds + "s");
       run.startJob(options);
       scenario.injectFaults(run, baseline == null ? 0 : baseline.seconds());
-      outcome = run.awaitOutcome();
+      outcome = run.finishJob();
     }
     reportOutcome(outcome, Objects.requireNonNullElse(baseline, outcome));
     if (!keepRunDirectory) {
@@ -150,6 +156,7 @@ public final class FaultBenchmark implements Callable<Integer> {
         outcome.redundantSeconds(),
         outcome.doublyRedundantSeconds(),
         checksum);
+    System.out.println("  " + outcome.estimates().describeErrors(outcome.seconds()));
     if (checksum == null
         || "timeout".equals(outcome.job().get("reason"))
         || !checksum.equals(baseline.job().findString("result_checksum"))) {

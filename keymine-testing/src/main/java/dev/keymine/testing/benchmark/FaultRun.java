@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One job on a new cluster whose workers a {@link FaultScenario} stops and starts. */
 final class FaultRun implements AutoCloseable {
@@ -40,7 +42,8 @@ final class FaultRun implements AutoCloseable {
       double seconds,
       double heldSeconds,
       double redundantSeconds,
-      double doublyRedundantSeconds) {}
+      double doublyRedundantSeconds,
+      EstimateHistory estimates) {}
 
   private final Path directory;
   private final Launcher launcher;
@@ -50,8 +53,12 @@ final class FaultRun implements AutoCloseable {
   /** The running workers, oldest first, with the fraction of the time for which each runs. */
   private final Map<String, Double> speedsByWorker = new LinkedHashMap<>();
 
+  /** Empty unless the workers are pinned. A replacement takes its predecessor's core. */
+  private final Map<String, Integer> coreIndexesByWorker = new HashMap<>();
+
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
   private LocalCluster cluster;
+  private @Nullable LinkThrottle linkThrottle;
   private String jobId = "";
   private long startNanos;
 
@@ -72,8 +79,11 @@ final class FaultRun implements AutoCloseable {
         new RemoteJobs(new ApiClient(ClientConfig.load(configFile, null), RETRY_TIMEOUT, _ -> {}));
   }
 
-  /** Gives the workers the shards in turn, and speeds from 1 down to {@code minSpeed}. */
-  void startCluster(Path tableDirectory, double minSpeed) throws IOException, InterruptedException {
+  /**
+   * Gives the workers the shards in turn, speeds from 1 down to {@code minSpeed} and, unless {@code
+   * firstCoreIndex} is negative, one core each.
+   */
+  void startCluster(Path tableDirectory, double minSpeed, int firstCoreIndex) throws IOException, InterruptedException {
     List<String> workerIds = cluster.getWorkerIds();
     ClusterSettings settings = cluster.getSettings();
     List<Path> shardFiles;
@@ -95,6 +105,9 @@ final class FaultRun implements AutoCloseable {
         directory.resolve("snapshot"));
     for (int i = 0; i < workerIds.size(); i++) {
       speedsByWorker.put(workerIds.get(i), 1 - (1 - minSpeed) * i / (workerIds.size() - 1));
+      if (firstCoreIndex >= 0) {
+        coreIndexesByWorker.put(workerIds.get(i), firstCoreIndex + i);
+      }
     }
   }
 
@@ -103,8 +116,16 @@ final class FaultRun implements AutoCloseable {
     speedsByWorker.put(workerId, speed);
   }
 
+  /** Limits what a worker sends, and what it receives, for as long as its process runs. */
+  void limitLink(String workerId, long bytesPerSecond) throws IOException, InterruptedException {
+    linkThrottle =
+        new LinkThrottle(
+            cluster.findProcess(workerId).orElseThrow(),
+            bytesPerSecond);
+  }
+
   void startJob(List<String> options) throws IOException, InterruptedException {
-    listWorkerIds().forEach(this::startWorker);
+    startWorkers();
     Path outputFile = directory.resolve("job");
     launcher.runCommand(
         Stream.concat(Stream.of("job", "submit", "table"), options.stream()).toList(), outputFile);
@@ -113,8 +134,13 @@ final class FaultRun implements AutoCloseable {
     Thread.startVirtualThread(() -> Futures.completeWith(outcome, this::pollJob));
   }
 
-  Outcome awaitOutcome() {
-    return Futures.await(outcome);
+  /** Waits for the end of the job, and then removes the limit of a link. */
+  Outcome finishJob() throws IOException, InterruptedException {
+    Outcome finished = Futures.await(outcome);
+    if (linkThrottle != null) {
+      linkThrottle.removeLimit();
+    }
+    return finished;
   }
 
   /** Returns at {@code seconds} after the submission, or throws if the job has ended by then. */
@@ -125,7 +151,7 @@ final class FaultRun implements AutoCloseable {
     if (outcome.isDone()) {
       throw new IllegalStateException(
           "The job ended after %.1f s, before its faults did; raise --rows"
-              .formatted(awaitOutcome().seconds()));
+              .formatted(Futures.await(outcome).seconds()));
     }
   }
 
@@ -158,7 +184,7 @@ final class FaultRun implements AutoCloseable {
   }
 
   /** Removes a worker, and starts an empty one under a new id. */
-  void replaceWorker(String workerId, boolean withNotice) throws IOException {
+  void replaceWorker(String workerId, boolean withNotice) throws IOException, InterruptedException {
     double speed = removeWorker(workerId, withNotice);
     ClusterSettings old = cluster.getSettings();
     cluster =
@@ -175,16 +201,18 @@ final class FaultRun implements AutoCloseable {
                     old.tlsOnLoopback())),
             workerOptions);
     speedsByWorker.put(cluster.getWorkerIds().getLast(), speed);
+    coreIndexesByWorker.compute(cluster.getWorkerIds().getLast(), (_, _) -> coreIndexesByWorker.get(workerId));
     startWorker(cluster.getWorkerIds().getLast());
   }
 
   /** Kills every process, and starts it again on its disk. */
-  void restartNodes() throws IOException {
+  void restartNodes() throws IOException, InterruptedException {
     System.out.printf("  %.1f s: SIGKILL to every process%n", getElapsedSeconds());
     Futures.runForEach(
         cluster.listNodes(), speedsByWorker.size() + 1, node -> stopNode(node.id(), false));
     cluster.startNodes();
-    listWorkerIds().forEach(this::startWorker);
+    startWorkers();
+    System.out.printf("  %.1f s: every process is ready%n", getElapsedSeconds());
   }
 
   @Override
@@ -198,9 +226,19 @@ final class FaultRun implements AutoCloseable {
     return cluster;
   }
 
-  private void startWorker(String workerId) {
-    ProcessThrottle.throttleProcess(
-        cluster.startNode(workerId), Objects.requireNonNull(speedsByWorker.get(workerId)));
+  private void startWorkers() throws IOException, InterruptedException {
+    for (String workerId : listWorkerIds()) {
+      startWorker(workerId);
+    }
+  }
+
+  private void startWorker(String workerId) throws IOException, InterruptedException {
+    ProcessHandle process = cluster.startNode(workerId);
+    Integer coreIndex = coreIndexesByWorker.get(workerId);
+    if (coreIndex != null) {
+      ProcessThrottle.pinProcess(process, coreIndex);
+    }
+    ProcessThrottle.throttleProcess(process, Objects.requireNonNull(speedsByWorker.get(workerId)));
   }
 
   private void stopNode(String nodeId, boolean withNotice) {
@@ -212,6 +250,7 @@ final class FaultRun implements AutoCloseable {
   }
 
   private Outcome pollJob() {
+    EstimateHistory estimates = new EstimateHistory();
     double heldSeconds = 0;
     double redundantSeconds = Double.NaN;
     double doublyRedundantSeconds = Double.NaN;
@@ -219,7 +258,7 @@ final class FaultRun implements AutoCloseable {
       JsonObject job = jobs.getJob(jobId);
       double seconds = getElapsedSeconds();
       if (!ACTIVE_STATES.contains(job.getString("state"))) {
-        return new Outcome(job, seconds, heldSeconds, redundantSeconds, doublyRedundantSeconds);
+        return new Outcome(job, seconds, heldSeconds, redundantSeconds, doublyRedundantSeconds, estimates);
       }
       heldSeconds += job.getString("state").equals("held") ? seconds - previousSeconds : 0;
       if (Double.isNaN(redundantSeconds) && countsAllRows(job, "redundant_rows")) {
@@ -228,6 +267,7 @@ final class FaultRun implements AutoCloseable {
       if (Double.isNaN(doublyRedundantSeconds) && countsAllRows(job, "doubly_redundant_rows")) {
         doublyRedundantSeconds = seconds;
       }
+      estimates.addStatus(seconds, job);
       previousSeconds = seconds;
     }
   }

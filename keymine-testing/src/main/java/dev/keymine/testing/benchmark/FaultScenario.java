@@ -18,6 +18,9 @@ enum FaultScenario {
   /** One worker runs for a quarter of the time, throughout. */
   SLOW,
 
+  /** One worker's link is limited, throughout. */
+  SLOW_LINK,
+
   /** From 30% to 70%, a tenth of the workers are killed and replaced, the driver's first. */
   REPLACED,
 
@@ -29,16 +32,21 @@ enum FaultScenario {
 
   private static final double SLOW_SPEED = 0.25;
 
-  void prepareCluster(FaultRun run) {
+  /** A quarter of what each core of the reference machine has. */
+  private static final long SLOW_LINK_BYTES_PER_SECOND = 110_000_000 / 4 / 4;
+
+  void prepareCluster(FaultRun run) throws IOException, InterruptedException {
     if (this == SLOW) {
       run.setSpeed(run.listWorkerIds().getLast(), SLOW_SPEED);
+    } else if (this == SLOW_LINK) {
+      run.limitLink(run.listWorkerIds().getLast(), SLOW_LINK_BYTES_PER_SECOND);
     }
   }
 
-  void injectFaults(FaultRun run, double baselineSeconds) throws IOException {
+  void injectFaults(FaultRun run, double baselineSeconds) throws IOException, InterruptedException {
     List<String> workerIds = run.listWorkerIds();
     switch (this) {
-      case NONE, SLOW -> {}
+      case NONE, SLOW, SLOW_LINK -> {}
       case LOST, TWO_LOST -> {
         run.awaitTime(0.4 * baselineSeconds);
         String driverId = run.awaitDriverId();

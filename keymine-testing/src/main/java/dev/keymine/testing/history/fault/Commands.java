@@ -2,13 +2,22 @@ package dev.keymine.testing.history.fault;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.NetworkInterface;
 import java.nio.charset.StandardCharsets;
 
 /** Runs the system programs with which faults are injected. */
-final class Commands {
+public final class Commands {
   private Commands() {}
 
-  static String runCommand(String... command) throws IOException, InterruptedException {
+  /** Throws unless this process has an empty network namespace, as {@code script} creates it. */
+  public static void requireOwnNetwork(String script) throws IOException {
+    if (NetworkInterface.networkInterfaces().anyMatch(device -> !device.getName().equals("lo"))) {
+      throw new IllegalStateException(
+          "Network faults need a new network namespace; start this command with " + script);
+    }
+  }
+
+  public static String runCommand(String... command) throws IOException, InterruptedException {
     return runCommand(new ProcessBuilder(command), "");
   }
 

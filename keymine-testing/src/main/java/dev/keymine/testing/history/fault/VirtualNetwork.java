@@ -1,7 +1,6 @@
 package dev.keymine.testing.history.fault;
 
 import java.io.IOException;
-import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,10 +30,7 @@ final class VirtualNetwork {
   }
 
   VirtualNetwork(List<String> nodeIds) throws IOException, InterruptedException {
-    if (NetworkInterface.networkInterfaces().anyMatch(device -> !device.getName().equals("lo"))) {
-      throw new IllegalStateException(
-          "The test changes routes, and needs a new network namespace; start it with bin/history-test");
-    }
+    Commands.requireOwnNetwork("bin/history-test");
     this.nodeIds = List.copyOf(nodeIds);
     Files.writeString(Path.of("/proc/sys/net/ipv4/ip_forward"), "1");
     // A reverse-path filter would make every one-way rule drop both directions.
