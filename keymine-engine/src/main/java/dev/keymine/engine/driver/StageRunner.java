@@ -58,7 +58,7 @@ public final class StageRunner {
       Map<String, int[]> splitIdsByWorker, BiFunction<String, int[], R> call, Consumer<R> accept) {
 
     LongAdder rowCount = new LongAdder();
-    placement.speeds.recordStep(
+    placement.speeds.recordScan(
         runSenders(
             splitIdsByWorker, call, accept.andThen(receipt -> rowCount.add(receipt.rowCount()))));
     if (rowCount.sum() != job.rowCount) {

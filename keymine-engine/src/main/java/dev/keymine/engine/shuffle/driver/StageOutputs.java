@@ -3,6 +3,7 @@ package dev.keymine.engine.shuffle.driver;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
+import dev.keymine.engine.encoding.copy.SenderSpeeds;
 import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.engine.shuffle.protocol.LoadTask;
 import dev.keymine.engine.shuffle.protocol.PackRows;
@@ -10,10 +11,12 @@ import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.record.RecordLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,7 +161,13 @@ final class StageOutputs {
             relayIds,
             partialLayout,
             minCompressedBytes);
-    long bytes = session.client.call(workerId, request).receivedBytes();
+    LoadTask.Reply reply = session.client.call(workerId, request);
+    session.placement.speeds.recordPulls(
+        IntStream.range(0, outputs.size())
+            .mapToObj(i -> new SenderSpeeds.Measurement(outputs.get(i).holderId(), reply.sliceBytes()[i], reply.pullNanos()[i]))
+            .toList(),
+        System.nanoTime());
+    long bytes = Arrays.stream(reply.sliceBytes()).sum();
     session.statistics.countReceivedBytes(workerId, bytes);
     session.statistics.addCount("bytes_saved_by_compression", recordBytes - bytes);
     return new LoadedTask(

@@ -31,8 +31,8 @@ public record LoadTask(
     long minCompressedBytes)
     implements Request<LoadTask.Reply> {
 
-  /** {@code receivedBytes} is the size of the blocks as the holders have sent them. */
-  public record Reply(long receivedBytes) {}
-
   public record Output(String holderId, long outputId) {}
+
+  /** For each of {@code outputs}, its slice's size as it was sent, and the time of its pull. */
+  public record Reply(long[] sliceBytes, long[] pullNanos) {}
 }

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** Pulls the pages of one {@link LoadTask}. Thread-safe. */
 final class TaskLoader {
@@ -23,7 +23,6 @@ final class TaskLoader {
   private final TaskRecords records;
   private final RelayRouter router;
   private final String workerId;
-  private final AtomicLong receivedBytes = new AtomicLong();
 
   TaskLoader(WorkerContext context, LoadTask request, TaskRecords records) {
     this.request = request;
@@ -43,23 +42,36 @@ final class TaskLoader {
 
   LoadTask.Reply loadSlices() {
     records.startLoading(this);
-    List<LoadTask.Output> outputs = new ArrayList<>(request.outputs());
+    int outputCount = request.outputs().size();
+    List<Integer> indexes = new ArrayList<>(IntStream.range(0, outputCount).boxed().toList());
     // Reducers that start together must not all call the same holders first.
-    Collections.shuffle(outputs, ThreadLocalRandom.current());
-    Futures.runForEach(outputs, CONCURRENT_PULL_COUNT, this::pullSlices);
-    return new LoadTask.Reply(receivedBytes.get());
+    Collections.shuffle(indexes, ThreadLocalRandom.current());
+    LoadTask.Reply reply = new LoadTask.Reply(new long[outputCount], new long[outputCount]);
+    Futures.runForEach(
+        indexes,
+        CONCURRENT_PULL_COUNT,
+        index -> {
+          long startNanos = System.nanoTime();
+          reply.sliceBytes()[index] = pullSlices(request.outputs().get(index));
+          reply.pullNanos()[index] = System.nanoTime() - startNanos;
+        });
+    return reply;
   }
 
-  private void pullSlices(LoadTask.Output output) {
+  /** Returns the pulled bytes, as does {@link #pullSlice}. */
+  private long pullSlices(LoadTask.Output output) {
+    long bytes = 0;
     int[] bounds = request.rangeBounds();
     for (int i = 0; i < bounds.length; i += 2) {
       if (bounds[i] < bounds[i + 1]) {
-        pullSlice(output, bounds[i], bounds[i + 1]);
+        bytes += pullSlice(output, bounds[i], bounds[i + 1]);
       }
     }
+    return bytes;
   }
 
-  private void pullSlice(LoadTask.Output output, int startRange, int endRange) {
+  private long pullSlice(LoadTask.Output output, int startRange, int endRange) {
+    long bytes = 0;
     for (int run = 0; run >= 0; ) {
       PullSlice pull =
           new PullSlice(
@@ -76,7 +88,7 @@ final class TaskLoader {
                   : request.minCompressedBytes());
       PullSlice.Page page = pullPage(output.holderId(), pull);
       for (PullSlice.Block block : page.blocks()) {
-        receivedBytes.addAndGet(block.records().length());
+        bytes += block.records().length();
         ByteSlice blockRecords =
             block.compressed() ? PageCompressor.decompressPage(block.records()) : block.records();
         records.addBlock(
@@ -85,6 +97,7 @@ final class TaskLoader {
       }
       run = page.nextRun();
     }
+    return bytes;
   }
 
   PullSlice.Page pullPage(String holderId, PullSlice pull) {
