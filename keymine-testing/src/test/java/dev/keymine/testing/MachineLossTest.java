@@ -25,6 +25,7 @@ import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.rule.driver.RuleJob;
 import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.engine.shuffle.protocol.PackRows;
+import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.rpc.Routing;
@@ -540,6 +541,29 @@ class MachineLossTest {
               .filter(message -> message.targetId().equals(DRIVER_ID))
               .count();
       assertThat(slowSendCount.longValue()).isBetween(1L, waveCount / 3);
+    }
+  }
+
+  @Test
+  void movesTheRowsOfAHolderWithASlowLink() throws IOException {
+    try (Scenario scenario = new Scenario(root, 8)) {
+      Snapshot snapshot = scenario.createSnapshot(table, 1);
+      scenario.delivery =
+          message -> {
+            if (message.request() instanceof PullSlice && message.targetId().equals(VICTIM_ID)) {
+              Futures.sleep(Duration.ofSeconds(1));
+            }
+            return scenario.cluster.network.deliverMessage(message);
+          };
+      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
+      scenario.waitUntilRedundant(snapshot, snapshot.countRows());
+      scenario.resumeSearch();
+
+      assertThat(assertExact(job, table)).doesNotContainKey("retries");
+      Map<String, Long> stageCounts =
+          scenario.sendMessages.stream()
+              .collect(Collectors.groupingBy(Message::targetId, Collectors.counting()));
+      assertThat(stageCounts.get(VICTIM_ID)).isBetween(1L, stageCounts.get(DRIVER_ID) * 2 / 3);
     }
   }
 

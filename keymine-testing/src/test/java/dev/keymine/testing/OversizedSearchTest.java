@@ -25,7 +25,6 @@ import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyCluster.Resources;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.workload.Shape;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +42,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Searches whose agree sets exceed the driver's memory, or whose result exceeds any disk. */
 @Timeout(300)
@@ -63,23 +64,22 @@ class OversizedSearchTest {
     cluster.close();
   }
 
-  /** No machine finishes this search, so the outcome does not depend on the timeout's value. */
   @Test
-  @ExpectedFailure(bug = "K29", message = "but was: \"timeout\"")
-  void endsBeforeItsTimeoutIfNoDiskHoldsTheResult() throws IOException {
+  void endsWithTheLowLevelsIfNoDiskHoldsTheResult() throws IOException {
     startCluster(createTableOfTriples(30), Resources.DEFAULT);
 
     JobOutcome outcome =
-        cluster.runJob(DRIVER_ID, createTag("job", 1), snapshot, 3000, SearchConfig.DEFAULT);
+        cluster.runJob(DRIVER_ID, createTag("job", 1), snapshot, 0, SearchConfig.DEFAULT);
 
     assertThat(outcome.formatPartialReason())
         .as("the reason for a result of 3^30 keys")
         .isEqualTo("result_too_large");
+    assertThat(outcome.result().checkedLevel()).isEqualTo(6);
+    assertThat(EngineScenario.listItems(outcome.result())).hasSize(90);
   }
 
   @Test
-  @ExpectedFailure(bug = "K31", message = "but was: \"timeout\"")
-  void endsBeforeItsTimeoutOnTheEventsShape() throws IOException {
+  void endsWithoutATimeoutOnTheEventsShape() throws IOException {
     cluster = new FaultyCluster(directory, 1, new Resources(1 << 29, Long.MAX_VALUE, 1 << 28));
     Shape events =
         Shape.ALL.stream()
@@ -90,7 +90,7 @@ class OversizedSearchTest {
     snapshot = cluster.createSnapshot("snapshot");
 
     JobOutcome outcome =
-        cluster.runJob(DRIVER_ID, createTag("job", 1), snapshot, 5000, SearchConfig.DEFAULT);
+        cluster.runJob(DRIVER_ID, createTag("job", 1), snapshot, 0, SearchConfig.DEFAULT);
 
     assertThat(outcome.formatPartialReason())
         .as("the reason for trillions of dependencies")
@@ -118,21 +118,24 @@ class OversizedSearchTest {
     assertThat(EngineScenario.listItems(outcome.result())).hasSize(90);
   }
 
-  /** The job resumes from a finished search, and its clock stands still until the listing. */
-  @Test
-  @ExpectedFailure(bug = "H41", message = "the checked level at the timeout")
-  void keepsTheLowLevelsAtATimeoutInTheListingOfAPackedCover() throws IOException {
-    RandomTable table = createTableOfTriples(20);
-    // The driver can unpack 57 of the 60 agree sets.
-    startCluster(table, new Resources(64 << 20, Long.MAX_VALUE, 2300));
-    saveCheckpoint(table, createUnmergedSpace(table.columnCount()), 60, PairRegion.UNLIMITED);
-    AtomicLong clockNanos = new AtomicLong();
+  /**
+   * The job resumes from a finished search. Its clock reaches half of the timeout in the listing of
+   * all levels, and the timeout once level 7 is listed.
+   */
+  @ParameterizedTest
+  @CsvSource({"18, timeout", "21, result_too_large"})
+  void listsSingleLevelsOfAPackedCoverUntilItsTimeout(int tripleCount, String expectedReason) throws IOException {
+    RandomTable table = createTableOfTriples(tripleCount);
+    int setCount = 3 * tripleCount;
+    // The driver can unpack all agree sets but three.
+    startCluster(table, new Resources(8 << 20, Long.MAX_VALUE, 40L * (setCount - 3)));
+    saveCheckpoint(table, createUnmergedSpace(table.columnCount()), setCount, PairRegion.UNLIMITED);
+    AtomicLong clockMillis = new AtomicLong();
     cluster.network.setInterceptor(message -> {
       if (message.request() instanceof ResultRequests.EnumerateRegion request
-          && request.region().maxSize() > 6) {
-        // The interim enumeration would start after 3 s.
-        Futures.sleep(Duration.ofSeconds(5));
-        clockNanos.set(Duration.ofDays(1).toNanos());
+          && request.region().maxSize() > 6
+          && expectedReason.equals("timeout")) {
+        clockMillis.compareAndSet(0, 500);
       }
       return cluster.network.deliverMessage(message);
     });
@@ -140,16 +143,15 @@ class OversizedSearchTest {
         SearchConfig.builder()
             .setMaxRegionItemCount(1000)
             .setMaxUnpackedSetCount(8)
-            .setNanoClock(clockNanos::get)
+            .setNanoClock(() -> Duration.ofMillis(cluster.getCheckedLevel() > 6 ? 1000 : clockMillis.get()).toNanos())
             .build();
 
     JobOutcome outcome = cluster.runJob(DRIVER_ID, createTag("resumed", 2), snapshot, 1000, config);
 
     assertThat(outcome.statistics().counters()).containsEntry("checkpoints_restored", 1L);
-    assertThat(outcome.formatPartialReason()).isEqualTo("timeout");
-    assertThat(outcome.result().checkedLevel())
-        .as("the checked level at the timeout")
-        .isGreaterThan(1);
+    assertThat(outcome.formatPartialReason()).isEqualTo(expectedReason);
+    assertThat(outcome.result().checkedLevel()).isGreaterThan(6);
+    assertThat(EngineScenario.listItems(outcome.result())).hasSize(setCount);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.ScratchFile;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Region;
+import dev.keymine.report.model.BlockEncoder;
 import dev.keymine.report.model.EncodedBlock;
 import dev.keymine.report.model.EncodedItems;
 import dev.keymine.report.model.EncodedItems.Entry;
@@ -66,6 +67,11 @@ final class BlockSpool {
     return regionEntries;
   }
 
+  /** Returns more left-hand sides of {@code wordCount} words than the index can describe. */
+  double computeMaxItemCount(int wordCount) {
+    return (double) getMaxEntryBytes() / BYTES_PER_ENTRY * BlockEncoder.WORDS_PER_SLICE / wordCount;
+  }
+
   synchronized long getBlockBytes() {
     return blockBytes;
   }
@@ -85,10 +91,13 @@ final class BlockSpool {
     }
   }
 
+  private long getMaxEntryBytes() {
+    return Math.clamp(MemoryBudget.of(config).getBytes(Use.RESULT_INDEX), 1 << 20, MAX_ENTRY_BYTES);
+  }
+
   @GuardedBy("this")
   private void checkLimits() {
-    long maxEntryBytes =
-        Math.clamp(MemoryBudget.of(config).getBytes(Use.RESULT_INDEX), 1 << 20, MAX_ENTRY_BYTES);
+    long maxEntryBytes = getMaxEntryBytes();
     if (entryBytes > maxEntryBytes) {
       throw new KeymineException(
           ErrorCode.MEMORY_EXHAUSTED,

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -27,6 +28,8 @@ public final class EnumerationOutput {
 
   @GuardedBy("this")
   private long elapsedNanos;
+
+  private final AtomicLong itemCount = new AtomicLong();
 
   /** Each item of {@code region} is in the blocks or in the remaining regions of {@code reply}. */
   public record FinishedRegion(Region region, EnumerateRegion.Reply reply) {}
@@ -60,6 +63,17 @@ public final class EnumerationOutput {
         new StoredRegion(
             region, spool.addBlocks(region, reply.blocks()), reply.remainingRegions()));
     elapsedNanos = System.nanoTime() - startNanos;
+    reply.blocks().forEach(block -> itemCount.addAndGet(block.header().itemCount()));
+  }
+
+  /** Returns the left-hand sides of the finished regions. */
+  public long countItems() {
+    return itemCount.get();
+  }
+
+  /** Returns a number of left-hand sides of {@code wordCount} words that no result can have. */
+  public double computeMaxItemCount(int wordCount) {
+    return spool.computeMaxItemCount(wordCount);
   }
 
   /** Returns the time until the last region was added. */

@@ -80,7 +80,7 @@ public final class DiscoveryJob implements JobKind<JobOutcome> {
       if (Deadlines.runWithin(nanoClock, timeout, search::run) && !search.isFinished()) {
         throw new KeymineException(ErrorCode.INTERNAL, "The search ended with open candidates");
       }
-      return PartialReason.TIMEOUT;
+      return search.hasOversizedResult() ? PartialReason.RESULT_TOO_LARGE : PartialReason.TIMEOUT;
     } catch (ResultTooLargeException e) {
       return PartialReason.RESULT_TOO_LARGE;
     } catch (KeymineException e) {

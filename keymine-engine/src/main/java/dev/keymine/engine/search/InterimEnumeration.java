@@ -73,12 +73,16 @@ final class InterimEnumeration implements AutoCloseable {
     }
   }
 
+  /** Returns whether the level after {@code levels} is still low, and so quick to list. */
+  static boolean precedesLowLevel(StoredLevels levels) {
+    return levels.level() < MAX_LEVEL
+        && Math.max(levels.counts().keyCount(), levels.counts().dependencyCount()) <= MAX_ITEM_COUNT;
+  }
+
   private void enumerateLowLevels(Duration delay) {
     try {
       Futures.sleep(delay);
-      while (levels.level() < Math.min(MAX_LEVEL, lastLevel - 1)
-          && Math.max(levels.counts().keyCount(), levels.counts().dependencyCount())
-              <= MAX_ITEM_COUNT) {
+      while (levels.level() < lastLevel - 1 && precedesLowLevel(levels)) {
         levels =
             StoredLevels.enumerateItems(
                 session,

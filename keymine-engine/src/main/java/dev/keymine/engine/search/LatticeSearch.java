@@ -29,6 +29,7 @@ import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -42,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * memory are the levels finished one at a time.
  */
 final class LatticeSearch implements AutoCloseable {
+  private static final String TOO_SLOW_REASON = "all levels do not fit the time";
+
   private final ClusterSession session;
   private final Shuffler shuffler;
   private final ProgressLog progressLog;
@@ -79,7 +82,16 @@ final class LatticeSearch implements AutoCloseable {
 
   private boolean ranked;
   private boolean allLevelsTooLarge;
-  private boolean singleLevelsOnly;
+
+  /** Whether the finished cover has more items than a result can have. */
+  private boolean hasOversizedResult;
+
+  /** Why the levels are finished one at a time, if they are. */
+  private @Nullable String singleLevelReason;
+
+  /** That of the running enumeration. */
+  private volatile @Nullable ListingForecast listingForecast;
+
   private int deepestLevelBound;
   private int reportedLevel;
 
@@ -123,6 +135,11 @@ final class LatticeSearch implements AutoCloseable {
       });
     }
     session.phases.startPhase("");
+  }
+
+  /** Returns whether no timeout would have let the search finish. */
+  boolean hasOversizedResult() {
+    return hasOversizedResult;
   }
 
   boolean isLimitedByMaxLhs() {
@@ -247,6 +264,7 @@ final class LatticeSearch implements AutoCloseable {
       searchPasses(sample);
     } catch (ResultTooLargeException e) {
       if (allLevelsTooLarge
+          || hasOversizedResult
           || (!resumed && deepestLevelBound > 0 && deepestLevelBound <= getCheckedLevel() + 1)) {
         throw e;
       }
@@ -255,6 +273,7 @@ final class LatticeSearch implements AutoCloseable {
           Objects.requireNonNull(levelOneCheckpoint).get().reduceToLevelOne(session.compute));
       recordSteps(steps.withSingleChecks(false));
       allLevelsTooLarge = true;
+      singleLevelReason = "all levels do not fit the memory";
       searchPasses(sample);
     }
   }
@@ -283,8 +302,7 @@ final class LatticeSearch implements AutoCloseable {
       }
       recordSteps(steps.withSingleChecks(true));
     }
-    storeFinishedLevels();
-    if (!hasReachedTarget()) {
+    if (searchState.finished.level() < targetLevel) {
       shuffler.planWorkers(costs::estimateWorkerSeconds);
     }
     SearchPlanner planner =
@@ -299,23 +317,25 @@ final class LatticeSearch implements AutoCloseable {
         }
         reportInterimResult();
         int nextLevel = getCheckedLevel() + 1;
+        int singleLevel = planner.getLevelBound(nextLevel);
+        int finishedLevel = searchState.finished.level();
+        if (finishedLevel >= nextLevel) {
+          background.stopPass();
+          int level = singleLevelReason == null ? finishedLevel : Math.min(singleLevel, finishedLevel);
+          listLevels(level, level <= singleLevel, timeout);
+          continue;
+        }
         SearchPlanner.Pass pass =
-            allLevelsTooLarge || singleLevelsOnly
-                ? planner.planBoundedPass(
-                    nextLevel,
-                    "all levels do not fit the " + (allLevelsTooLarge ? "memory" : "time"))
-                : planner.planPass(getCheckedLevel(), work, background.isUsable());
-        if (timeout == null || pass.level() == planner.getLevelBound(nextLevel)) {
+            singleLevelReason == null
+                ? planner.planPass(getCheckedLevel(), work, background.isUsable())
+                : planner.planBoundedPass(nextLevel, singleLevelReason);
+        if (timeout == null || pass.level() == singleLevel) {
           searchPass(pass, regions, background);
         } else {
           runWithinTimeout(pass, regions, background, timeout, costs);
         }
-        boolean isFinished = searchState.finished.level() >= pass.level();
-        if (isFinished || background.hasFailed()) {
+        if (searchState.finished.level() >= pass.level() || background.hasFailed()) {
           background.stopPass();
-        }
-        if (isFinished) {
-          storeLevels(pass.level());
         }
       }
     }
@@ -341,7 +361,7 @@ final class LatticeSearch implements AutoCloseable {
       } else {
         background.stopPass();
         // An unfinished background pass is repeated alone, which costs less than its single levels.
-        singleLevelsOnly = getCheckedLevel() >= pass.backgroundLevel();
+        singleLevelReason = getCheckedLevel() >= pass.backgroundLevel() ? TOO_SLOW_REASON : null;
       }
     }
   }
@@ -405,8 +425,7 @@ final class LatticeSearch implements AutoCloseable {
     }
     BooleanSupplier searchPivots =
         () -> regions.searchPivots(() -> searchState.getOpenRegion(level), progress);
-    if (searchState.finished.level() >= level
-        || searchCandidates(level)
+    if (searchCandidates(level)
         || ((stallGuard == null || level != targetLevel)
             ? searchPivots.getAsBoolean()
             : stallGuard.runPass(progress, searchPivots))) {
@@ -447,31 +466,62 @@ final class LatticeSearch implements AutoCloseable {
     session.log.logDetail(() -> "%s position=%.2f job_ms=%d".formatted(report, progress.getPosition(), getElapsedNanos() / 1_000_000));
   }
 
-  private void storeLevels(int level) {
+  /**
+   * Lists the finished levels up to {@code level}, unless that turns out to exceed the limits of a
+   * result, or the timeout while single levels could still use it.
+   */
+  private void listLevels(int level, boolean isSingleLevel, @Nullable TimeoutPolicy timeout) {
+    if (hasOversizedResult && timeout == null && !InterimEnumeration.precedesLowLevel(Objects.requireNonNull(results))) {
+      throw new ResultTooLargeException();
+    }
+    BooleanSupplier isUnderReview = () -> timeout != null && !isSingleLevel && timeout.isUnderReview();
+    LongSupplier deadline =
+        () -> {
+          ListingForecast forecast = listingForecast;
+          boolean givesWay =
+              forecast != null
+                  && (forecast.isTooLarge()
+                      || (isUnderReview.getAsBoolean()
+                          && Objects.requireNonNull(timeout).isTooSlow(forecast.estimateRemainingSeconds())));
+          return givesWay ? 0 : Long.MAX_VALUE;
+        };
+    listingForecast = null;
+    if (Deadlines.runUntilDeadline(deadline, () -> storeLevels(level, isUnderReview))) {
+      return;
+    }
+    ListingForecast forecast = Objects.requireNonNull(listingForecast);
+    hasOversizedResult |= forecast.isTooLarge();
+    if (isSingleLevel) {
+      throw new ResultTooLargeException();
+    }
+    singleLevelReason =
+        forecast.isTooLarge()
+            ? String.format(Locale.ROOT, "all levels have about %.0e left-hand sides, which no result can hold", forecast.getItemCount())
+            : TOO_SLOW_REASON;
+  }
+
+  private void storeLevels(int level, BooleanSupplier isUnderReview) {
     session.statistics.startStep(
         level == PairRegion.UNLIMITED ? "List all items" : "List the items up to level " + level,
-        "every unrefuted candidate holds");
+        Objects.requireNonNullElse(singleLevelReason, "every unrefuted candidate holds"));
     SearchState searchState = Objects.requireNonNull(state);
     searchState.compactCoverForEnumeration();
     session.statistics.setCount("kept_sets", searchState.cover.countSets());
     results =
         progressLog.recordEnumeration(
             level,
-            output ->
-                InterimEnumeration.enumerateLevels(
+            output -> {
+              try (ListingForecast forecast = new ListingForecast(session, searchState, output, isUnderReview)) {
+                listingForecast = forecast;
+                return InterimEnumeration.enumerateLevels(
                     session,
                     searchState,
                     Objects.requireNonNull(results),
                     output,
-                    this::adoptInterimLevels));
+                    this::adoptInterimLevels);
+              }
+            });
     reportProgress(new PassProgress(nanoClock, session.rowCount, this::reportProgress));
-  }
-
-  private void storeFinishedLevels() {
-    SearchState searchState = Objects.requireNonNull(state);
-    if (searchState.finished.level() > getCheckedLevel() && !allLevelsTooLarge) {
-      storeLevels(searchState.finished.level());
-    }
   }
 
   private void rankItems(RowSample sample) {

@@ -43,6 +43,11 @@ final class TimeoutPolicy {
     return seconds >= 0 && seconds * 1e9 <= endNanos - nanoClock.getAsLong();
   }
 
+  /** Returns whether work that is estimated to need {@code seconds} is clearly too slow. */
+  boolean isTooSlow(double seconds) {
+    return seconds >= 0 && !fitsRemainingTime(seconds / TOO_SLOW_FACTOR);
+  }
+
   /**
    * Returns the nanoseconds that a pass which starts now may still run, at each moment.
    *
@@ -60,9 +65,7 @@ final class TimeoutPolicy {
     return () -> {
       double seconds = remainingSeconds.getAsDouble();
       boolean isTooSlow =
-          seconds < 0
-              ? pivotCount > MAX_UNMEASURED_PIVOT_COUNT
-              : !fitsRemainingTime(seconds / TOO_SLOW_FACTOR);
+isTooSlow(seconds) || (seconds < 0 && pivotCount > MAX_UNMEASURED_PIVOT_COUNT);
       long nowNanos = nanoClock.getAsLong();
       return Math.min(lastNanos - nowNanos, isTooSlow ? firstNanos - nowNanos : Long.MAX_VALUE);
     };

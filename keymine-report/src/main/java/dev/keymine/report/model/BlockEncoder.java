@@ -11,7 +11,7 @@ import java.util.List;
 /** Regroups merged items by level, and encodes, counts and checksums them. Thread-safe. */
 public final class BlockEncoder {
   /** One task regroups this many words of left-hand sides, into a block or two for each level. */
-  private static final int WORDS_PER_SLICE = 1 << 18;
+  public static final int WORDS_PER_SLICE = 1 << 18;
 
   private final int wordCount;
   private final boolean keysOnly;
