@@ -5,7 +5,6 @@ import static dev.keymine.testing.FaultyCluster.createTag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.ErrorCode;
-import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.driver.SearchConfig;
@@ -124,7 +123,8 @@ class OversizedSearchTest {
    */
   @ParameterizedTest
   @CsvSource({"18, timeout", "21, result_too_large"})
-  void listsSingleLevelsOfAPackedCoverUntilItsTimeout(int tripleCount, String expectedReason) throws IOException {
+  void listsSingleLevelsOfAPackedCoverUntilItsTimeout(int tripleCount, String expectedReason)
+      throws IOException {
     RandomTable table = createTableOfTriples(tripleCount);
     int setCount = 3 * tripleCount;
     // The driver can unpack all agree sets but three.
@@ -143,7 +143,9 @@ class OversizedSearchTest {
         SearchConfig.builder()
             .setMaxRegionItemCount(1000)
             .setMaxUnpackedSetCount(8)
-            .setNanoClock(() -> Duration.ofMillis(cluster.getCheckedLevel() > 6 ? 1000 : clockMillis.get()).toNanos())
+            .setNanoClock(() ->
+                Duration.ofMillis(cluster.getCheckedLevel() > 6 ? 1000 : clockMillis.get())
+                    .toNanos())
             .build();
 
     JobOutcome outcome = cluster.runJob(DRIVER_ID, createTag("resumed", 2), snapshot, 1000, config);

@@ -76,7 +76,8 @@ final class InterimEnumeration implements AutoCloseable {
   /** Returns whether the level after {@code levels} is still low, and so quick to list. */
   static boolean precedesLowLevel(StoredLevels levels) {
     return levels.level() < MAX_LEVEL
-        && Math.max(levels.counts().keyCount(), levels.counts().dependencyCount()) <= MAX_ITEM_COUNT;
+        && Math.max(levels.counts().keyCount(), levels.counts().dependencyCount())
+            <= MAX_ITEM_COUNT;
   }
 
   private void enumerateLowLevels(Duration delay) {

@@ -321,7 +321,8 @@ final class LatticeSearch implements AutoCloseable {
         int finishedLevel = searchState.finished.level();
         if (finishedLevel >= nextLevel) {
           background.stopPass();
-          int level = singleLevelReason == null ? finishedLevel : Math.min(singleLevel, finishedLevel);
+          int level =
+              singleLevelReason == null ? finishedLevel : Math.min(singleLevel, finishedLevel);
           listLevels(level, level <= singleLevel, timeout);
           continue;
         }
@@ -463,7 +464,9 @@ final class LatticeSearch implements AutoCloseable {
             Objects.requireNonNull(results).counts(),
             progress.equals(mainProgress) ? remainingBoundedPassSeconds : -1);
     session.statistics.setSearchProgress(report);
-    session.log.logDetail(() -> "%s position=%.2f job_ms=%d".formatted(report, progress.getPosition(), getElapsedNanos() / 1_000_000));
+    session.log.logDetail(() ->
+        "%s position=%.2f job_ms=%d"
+            .formatted(report, progress.getPosition(), getElapsedNanos() / 1_000_000));
   }
 
   /**
@@ -471,10 +474,13 @@ final class LatticeSearch implements AutoCloseable {
    * result, or the timeout while single levels could still use it.
    */
   private void listLevels(int level, boolean isSingleLevel, @Nullable TimeoutPolicy timeout) {
-    if (hasOversizedResult && timeout == null && !InterimEnumeration.precedesLowLevel(Objects.requireNonNull(results))) {
+    if (hasOversizedResult
+        && timeout == null
+        && !InterimEnumeration.precedesLowLevel(Objects.requireNonNull(results))) {
       throw new ResultTooLargeException();
     }
-    BooleanSupplier isUnderReview = () -> timeout != null && !isSingleLevel && timeout.isUnderReview();
+    BooleanSupplier isUnderReview =
+        () -> timeout != null && !isSingleLevel && timeout.isUnderReview();
     LongSupplier deadline =
         () -> {
           ListingForecast forecast = listingForecast;
@@ -482,7 +488,8 @@ final class LatticeSearch implements AutoCloseable {
               forecast != null
                   && (forecast.isTooLarge()
                       || (isUnderReview.getAsBoolean()
-                          && Objects.requireNonNull(timeout).isTooSlow(forecast.estimateRemainingSeconds())));
+                          && Objects.requireNonNull(timeout)
+                              .isTooSlow(forecast.estimateRemainingSeconds())));
           return givesWay ? 0 : Long.MAX_VALUE;
         };
     listingForecast = null;
@@ -496,7 +503,10 @@ final class LatticeSearch implements AutoCloseable {
     }
     singleLevelReason =
         forecast.isTooLarge()
-            ? String.format(Locale.ROOT, "all levels have about %.0e left-hand sides, which no result can hold", forecast.getItemCount())
+            ? String.format(
+                Locale.ROOT,
+                "all levels have about %.0e left-hand sides, which no result can hold",
+                forecast.getItemCount())
             : TOO_SLOW_REASON;
   }
 
@@ -511,7 +521,8 @@ final class LatticeSearch implements AutoCloseable {
         progressLog.recordEnumeration(
             level,
             output -> {
-              try (ListingForecast forecast = new ListingForecast(session, searchState, output, isUnderReview)) {
+              try (ListingForecast forecast =
+                  new ListingForecast(session, searchState, output, isUnderReview)) {
                 listingForecast = forecast;
                 return InterimEnumeration.enumerateLevels(
                     session,
@@ -555,7 +566,8 @@ final class LatticeSearch implements AutoCloseable {
   private void saveProgress() {
     SearchState searchState = state == null ? seedState : state;
     if (searchState != null) {
-      searchState.runIfUnused(() -> progressLog.recordState(searchState, steps.withRules(rules.getRules())));
+      searchState.runIfUnused(
+          () -> progressLog.recordState(searchState, steps.withRules(rules.getRules())));
     }
   }
 

@@ -6,8 +6,8 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.result.EnumerationOutput;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.ItemBlock;
-import dev.keymine.lattice.enumeration.ItemCountEstimator;
 import dev.keymine.lattice.Region;
+import dev.keymine.lattice.enumeration.ItemCountEstimator;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
@@ -51,7 +51,10 @@ final class ListingForecast implements AutoCloseable {
 
   /** Once {@code isUrgent}, the estimate does not wait for the delay that a large cover has. */
   ListingForecast(
-      ClusterSession session, SearchState state, EnumerationOutput output, BooleanSupplier isUrgent) {
+      ClusterSession session,
+      SearchState state,
+      EnumerationOutput output,
+      BooleanSupplier isUrgent) {
     this.session = session;
     this.state = state;
     this.output = output;
@@ -89,7 +92,10 @@ final class ListingForecast implements AutoCloseable {
       return -1;
     }
     double openCount = Math.max(itemCount - listedCount, MIN_OPEN_SHARE * listedCount);
-    return (nanoClock.getAsLong() - startNanos) / 1e9 * openCount / (listedCount - initialItemCount);
+    return (nanoClock.getAsLong() - startNanos)
+        / 1e9
+        * openCount
+        / (listedCount - initialItemCount);
   }
 
   @Override
@@ -105,17 +111,23 @@ final class ListingForecast implements AutoCloseable {
     ItemCountEstimator estimator =
         new ItemCountEstimator(
             state.cover,
-            new Region(state.space.getEmptySet(), state.universe.without(ItemBlock.KEY_BIT), output.getMaxLevel()));
+            new Region(
+                state.space.getEmptySet(),
+                state.universe.without(ItemBlock.KEY_BIT),
+                output.getMaxLevel()));
     double maxItemCount = output.computeMaxItemCount(state.universe.words().length);
     SplittableRandom random = new SplittableRandom();
     double evidence = 1;
     double sum = 0;
-    for (int count = 1; count <= MAX_ESTIMATE_COUNT && evidence >= MIN_EVIDENCE && evidence < REQUIRED_EVIDENCE; count++) {
+    for (int count = 1;
+        count <= MAX_ESTIMATE_COUNT && evidence >= MIN_EVIDENCE && evidence < REQUIRED_EVIDENCE;
+        count++) {
       double estimate = estimator.estimateCount(random);
       sum += estimate;
       itemCount = sum / count;
       evidence *= (1 + estimate / maxItemCount) / 2;
-      session.log.logDetail(() -> "estimated items=%.3g limit=%.3g".formatted(estimate, maxItemCount));
+      session.log.logDetail(
+          () -> "estimated items=%.3g limit=%.3g".formatted(estimate, maxItemCount));
     }
     return evidence >= REQUIRED_EVIDENCE;
   }

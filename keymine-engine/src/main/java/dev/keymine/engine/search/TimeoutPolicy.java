@@ -65,7 +65,7 @@ final class TimeoutPolicy {
     return () -> {
       double seconds = remainingSeconds.getAsDouble();
       boolean isTooSlow =
-isTooSlow(seconds) || (seconds < 0 && pivotCount > MAX_UNMEASURED_PIVOT_COUNT);
+          isTooSlow(seconds) || (seconds < 0 && pivotCount > MAX_UNMEASURED_PIVOT_COUNT);
       long nowNanos = nanoClock.getAsLong();
       return Math.min(lastNanos - nowNanos, isTooSlow ? firstNanos - nowNanos : Long.MAX_VALUE);
     };

@@ -69,12 +69,12 @@ public final class ItemCountEstimator {
   private void scanSets(long[][] sets, int setCount, List<Node> nodes) {
     for (Node node : nodes) {
       Futures.throwIfInterrupted();
-          for (int i = 0; i < setCount; i++) {
-            if (SetList.countMissing(sets, i, node.lhs.words()) <= 1) {
-              node.addSet(ColumnSet.read(sets, i));
-            }
-          }
+      for (int i = 0; i < setCount; i++) {
+        if (SetList.countMissing(sets, i, node.lhs.words()) <= 1) {
+          node.addSet(ColumnSet.read(sets, i));
         }
+      }
+    }
   }
 
   /** An LHS each of whose columns is needed for {@code rhs}, and what a scan has found for it. */

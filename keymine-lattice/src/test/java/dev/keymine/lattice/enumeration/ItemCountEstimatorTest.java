@@ -21,7 +21,8 @@ class ItemCountEstimatorTest {
   /** With 5 columns, the sample has every node, so one estimate is exact. */
   @ParameterizedTest
   @CsvSource({"500, 5, 12, 1, 1e-9", "8, 14, 400, 100, 0.05"})
-  void hasTheNumberOfLeftHandSidesAsItsMean(int seedCount, int columnCount, int maxSetCount, int estimateCount, double tolerance) {
+  void hasTheNumberOfLeftHandSidesAsItsMean(
+      int seedCount, int columnCount, int maxSetCount, int estimateCount, double tolerance) {
     for (int seed = 0; seed < seedCount; seed++) {
       RandomSets sets = new RandomSets(seed, columnCount);
       List<ColumnSet> agreeSets =
@@ -32,7 +33,10 @@ class ItemCountEstimatorTest {
       ItemCountEstimator estimator = new ItemCountEstimator(cover, region);
 
       double mean =
-          DoubleStream.generate(() -> estimator.estimateCount(sets.random)).limit(estimateCount).average().orElseThrow();
+          DoubleStream.generate(() -> estimator.estimateCount(sets.random))
+              .limit(estimateCount)
+              .average()
+              .orElseThrow();
 
       int expected = findByDefinition(agreeSets, cover.getRhs(), region).size();
       assertThat(mean).as("seed=%d", seed).isCloseTo(expected, within(tolerance * expected));

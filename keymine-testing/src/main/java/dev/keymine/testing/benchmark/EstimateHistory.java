@@ -20,18 +20,29 @@ final class EstimateHistory {
   private final NavigableMap<Double, Double> estimatesBySeconds = new TreeMap<>();
 
   void addStatus(double seconds, JsonObject job) {
-    boolean hasEstimate = job.hasValue("progress") && job.getObject("progress").hasValue("remaining_seconds");
-    estimatesBySeconds.put(seconds, hasEstimate ? job.getObject("progress").getDouble("remaining_seconds") : Double.NaN);
+    boolean hasEstimate =
+        job.hasValue("progress") && job.getObject("progress").hasValue("remaining_seconds");
+    estimatesBySeconds.put(
+        seconds,
+        hasEstimate ? job.getObject("progress").getDouble("remaining_seconds") : Double.NaN);
   }
 
   /** Compares the estimates with the time that was left of a job of {@code totalSeconds}. */
   String describeErrors(double totalSeconds) {
     List<Double> ratios =
-        estimatesBySeconds.subMap(START_SHARE * totalSeconds, END_SHARE * totalSeconds).entrySet().stream()
+        estimatesBySeconds
+            .subMap(START_SHARE * totalSeconds, END_SHARE * totalSeconds)
+            .entrySet()
+            .stream()
             .map(poll -> poll.getValue() / (totalSeconds - poll.getKey()))
             .toList();
-    long accurateCount = ratios.stream().filter(ratio -> Math.max(ratio, 1 / ratio) <= TOLERATED_FACTOR).count();
-    DoubleSummaryStatistics range = ratios.stream().mapToDouble(Double::doubleValue).filter(Double::isFinite).summaryStatistics();
+    long accurateCount =
+        ratios.stream().filter(ratio -> Math.max(ratio, 1 / ratio) <= TOLERATED_FACTOR).count();
+    DoubleSummaryStatistics range =
+        ratios.stream()
+            .mapToDouble(Double::doubleValue)
+            .filter(Double::isFinite)
+            .summaryStatistics();
     return String.format(
         Locale.ROOT,
         "estimates from %.0f%% to %.0f%% of the job: %d of %d within a factor of %s, %d missing, ratios %.2f to %.2f",

@@ -126,7 +126,14 @@ public final class FaultBenchmark implements Callable<Integer> {
     System.out.printf("%s, with logs in %s%n", scenario, directory.resolve("cluster/logs"));
     ClusterSettings settings =
         new ClusterSettings(
-            workerCount, 1, directory.resolve("data"), false, workerHeapMib << 20, 0, firstCoreIndex < 0 ? 0 : 1, false);
+            workerCount,
+            1,
+            directory.resolve("data"),
+            false,
+            workerHeapMib << 20,
+            0,
+            firstCoreIndex < 0 ? 0 : 1,
+            false);
     FaultRun.Outcome outcome;
     try (FaultRun run = new FaultRun(directory, settings, cache.launcher(), workerOptions)) {
       run.startCluster(tableDirectory, minSpeed, firstCoreIndex);

@@ -83,7 +83,8 @@ final class FaultRun implements AutoCloseable {
    * Gives the workers the shards in turn, speeds from 1 down to {@code minSpeed} and, unless {@code
    * firstCoreIndex} is negative, one core each.
    */
-  void startCluster(Path tableDirectory, double minSpeed, int firstCoreIndex) throws IOException, InterruptedException {
+  void startCluster(Path tableDirectory, double minSpeed, int firstCoreIndex)
+      throws IOException, InterruptedException {
     List<String> workerIds = cluster.getWorkerIds();
     ClusterSettings settings = cluster.getSettings();
     List<Path> shardFiles;
@@ -118,10 +119,7 @@ final class FaultRun implements AutoCloseable {
 
   /** Limits what a worker sends, and what it receives, for as long as its process runs. */
   void limitLink(String workerId, long bytesPerSecond) throws IOException, InterruptedException {
-    linkThrottle =
-        new LinkThrottle(
-            cluster.findProcess(workerId).orElseThrow(),
-            bytesPerSecond);
+    linkThrottle = new LinkThrottle(cluster.findProcess(workerId).orElseThrow(), bytesPerSecond);
   }
 
   void startJob(List<String> options) throws IOException, InterruptedException {
@@ -201,7 +199,8 @@ final class FaultRun implements AutoCloseable {
                     old.tlsOnLoopback())),
             workerOptions);
     speedsByWorker.put(cluster.getWorkerIds().getLast(), speed);
-    coreIndexesByWorker.compute(cluster.getWorkerIds().getLast(), (_, _) -> coreIndexesByWorker.get(workerId));
+    coreIndexesByWorker.compute(
+        cluster.getWorkerIds().getLast(), (_, _) -> coreIndexesByWorker.get(workerId));
     startWorker(cluster.getWorkerIds().getLast());
   }
 
@@ -258,7 +257,8 @@ final class FaultRun implements AutoCloseable {
       JsonObject job = jobs.getJob(jobId);
       double seconds = getElapsedSeconds();
       if (!ACTIVE_STATES.contains(job.getString("state"))) {
-        return new Outcome(job, seconds, heldSeconds, redundantSeconds, doublyRedundantSeconds, estimates);
+        return new Outcome(
+            job, seconds, heldSeconds, redundantSeconds, doublyRedundantSeconds, estimates);
       }
       heldSeconds += job.getString("state").equals("held") ? seconds - previousSeconds : 0;
       if (Double.isNaN(redundantSeconds) && countsAllRows(job, "redundant_rows")) {

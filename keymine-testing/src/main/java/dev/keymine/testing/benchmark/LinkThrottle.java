@@ -23,12 +23,15 @@ final class LinkThrottle {
   private final CompletableFuture<Void> polling;
   private volatile boolean isRemoved;
 
-  LinkThrottle(ProcessHandle process, long bytesPerSecond) throws IOException, InterruptedException {
+  LinkThrottle(ProcessHandle process, long bytesPerSecond)
+      throws IOException, InterruptedException {
     Commands.requireOwnNetwork("bin/benchmark-faults");
     this.process = process;
     runTc("qdisc add dev lo root handle 1: htb");
     for (String classId : List.of(SENDING_CLASS, RECEIVING_CLASS)) {
-      runTc("class add dev lo parent 1: classid %s htb rate %dbps burst 128k cburst 128k quantum 65536".formatted(classId, bytesPerSecond));
+      runTc(
+          "class add dev lo parent 1: classid %s htb rate %dbps burst 128k cburst 128k quantum 65536"
+              .formatted(classId, bytesPerSecond));
     }
     addFilters();
     polling = CompletableFuture.runAsync(this::pollConnections, Thread::startVirtualThread);
@@ -53,7 +56,8 @@ final class LinkThrottle {
   }
 
   private void addFilters() throws IOException, InterruptedException {
-    for (String line : Commands.runCommand("ss", "-tnpH", "state", "established").lines().toList()) {
+    for (String line :
+        Commands.runCommand("ss", "-tnpH", "state", "established").lines().toList()) {
       if (line.contains("pid=" + process.pid() + ",")) {
         // The two queue sizes precede the local and the remote address.
         List<String> ports =
@@ -68,7 +72,8 @@ final class LinkThrottle {
     }
   }
 
-  private static void addFilter(List<String> ports, String classId) throws IOException, InterruptedException {
+  private static void addFilter(List<String> ports, String classId)
+      throws IOException, InterruptedException {
     runTc(
         "filter add dev lo parent 1: protocol ip prio 1 u32 match ip sport %s 0xffff match ip dport %s 0xffff flowid %s"
             .formatted(ports.getFirst(), ports.getLast(), classId));

@@ -27,10 +27,12 @@ final class ProcessThrottle {
 
   private ProcessThrottle() {}
 
-  static void pinProcess(ProcessHandle process, int coreIndex) throws IOException, InterruptedException {
+  static void pinProcess(ProcessHandle process, int coreIndex)
+      throws IOException, InterruptedException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        Commands.runCommand("taskset", "-a", "-c", "-p", Integer.toString(coreIndex), Long.toString(process.pid()));
+        Commands.runCommand(
+            "taskset", "-a", "-c", "-p", Integer.toString(coreIndex), Long.toString(process.pid()));
         return;
       } catch (IOException e) {
         // taskset stops at a thread that has exited since it was listed.

@@ -56,7 +56,8 @@ public final class SenderSpeeds {
           timesByWorker.merge(
               workerId,
               latest,
-              (a, b) -> new Times(a.expectedNanos + b.expectedNanos, a.actualNanos + b.actualNanos)));
+              (a, b) ->
+                  new Times(a.expectedNanos + b.expectedNanos, a.actualNanos + b.actualNanos)));
     }
 
     double getSpeed(String workerId) {
@@ -84,7 +85,8 @@ public final class SenderSpeeds {
     double nanosPerRow = computeMedian(senders, each -> each.elapsedNanos / (each.size + 1.0));
     Map<String, Times> step = new HashMap<>();
     for (Measurement sender : senders) {
-      step.put(sender.workerId, new Times((sender.size + 1) * nanosPerRow, sender.elapsedNanos + 1.0));
+      step.put(
+          sender.workerId, new Times((sender.size + 1) * nanosPerRow, sender.elapsedNanos + 1.0));
     }
     scans.addStep(step, (double) stepNanos);
   }
@@ -93,7 +95,10 @@ public final class SenderSpeeds {
   public synchronized void recordPulls(Collection<Measurement> slices, long nowNanos) {
     pullStepStartNanos = pullSumsByHolder.isEmpty() ? nowNanos : pullStepStartNanos;
     for (Measurement slice : slices) {
-      pullSumsByHolder.merge(slice.workerId, new PullSum(1, slice.size + 1.0, slice.elapsedNanos + 1.0), PullSum::addSum);
+      pullSumsByHolder.merge(
+          slice.workerId,
+          new PullSum(1, slice.size + 1.0, slice.elapsedNanos + 1.0),
+          PullSum::addSum);
     }
     if (nowNanos - pullStepStartNanos >= PULL_STEP_NANOS
         && pullSumsByHolder.values().stream().anyMatch(sum -> sum.nanos >= MIN_STEP_NANOS)) {
@@ -117,7 +122,8 @@ public final class SenderSpeeds {
     double medianBytes = computeMedian(pullSumsByHolder.values(), sum -> sum.bytes / sum.count);
     Map<String, Times> step = new HashMap<>();
     pullSumsByHolder.forEach((holderId, sum) -> {
-      double sliceCount = Math.max(sum.bytes / medianBytes, pulls.getSpeed(holderId) < 1 ? 0 : sum.count);
+      double sliceCount =
+          Math.max(sum.bytes / medianBytes, pulls.getSpeed(holderId) < 1 ? 0 : sum.count);
       step.put(holderId, new Times(sliceCount * medianNanos, sum.nanos));
     });
     return step;

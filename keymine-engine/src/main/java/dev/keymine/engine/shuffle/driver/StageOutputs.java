@@ -164,7 +164,9 @@ final class StageOutputs {
     LoadTask.Reply reply = session.client.call(workerId, request);
     session.placement.speeds.recordPulls(
         IntStream.range(0, outputs.size())
-            .mapToObj(i -> new SenderSpeeds.Measurement(outputs.get(i).holderId(), reply.sliceBytes()[i], reply.pullNanos()[i]))
+            .mapToObj(i ->
+                new SenderSpeeds.Measurement(
+                    outputs.get(i).holderId(), reply.sliceBytes()[i], reply.pullNanos()[i]))
             .toList(),
         System.nanoTime());
     long bytes = Arrays.stream(reply.sliceBytes()).sum();
