@@ -3,7 +3,6 @@ package dev.keymine.engine.search;
 import dev.keymine.api.PartialReason;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
-import dev.keymine.engine.driver.JobStatisticsCollector;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
@@ -29,7 +28,6 @@ import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -43,13 +41,13 @@ import org.jspecify.annotations.Nullable;
  * memory are the levels finished one at a time.
  */
 final class LatticeSearch implements AutoCloseable {
-  private static final String TOO_SLOW_REASON = "all levels do not fit the time";
-
   private final ClusterSession session;
   private final Shuffler shuffler;
   private final ProgressLog progressLog;
   private final SearchHistory history;
   private final BackgroundRules rules;
+  private final LevelLister lister;
+  private final ProgressReporter reporter;
   private final int[] selectedColumns;
   private final long memoryBytes;
   private final LongSupplier nanoClock;
@@ -81,16 +79,10 @@ final class LatticeSearch implements AutoCloseable {
   private volatile FinishedSteps steps = FinishedSteps.NONE;
 
   private boolean ranked;
-  private boolean allLevelsTooLarge;
-
-  /** Whether the finished cover has more items than a result can have. */
-  private boolean hasOversizedResult;
+  private boolean hasDroppedSets;
 
   /** Why the levels are finished one at a time, if they are. */
   private @Nullable String singleLevelReason;
-
-  /** That of the running enumeration. */
-  private volatile @Nullable ListingForecast listingForecast;
 
   private int deepestLevelBound;
   private int reportedLevel;
@@ -102,8 +94,8 @@ final class LatticeSearch implements AutoCloseable {
 
   private SearchPlanner.Work work = SearchPlanner.Work.NONE;
 
-  /** An estimate for the current bounded pass, or -1. */
-  private volatile double remainingBoundedPassSeconds = -1;
+  /** An estimate for the current pass, or -1. */
+  private volatile double remainingPassSeconds = -1;
 
   LatticeSearch(ClusterSession session, JobSpecification specification) {
     this.session = session;
@@ -117,6 +109,10 @@ final class LatticeSearch implements AutoCloseable {
     history = new SearchHistory(session, specification, selectedColumns, targetLevel);
     progressLog = new ProgressLog(session, memoryBytes);
     rules = new BackgroundRules(session, selectedColumns, memoryBytes / 4);
+    lister = new LevelLister(session, progressLog, this::adoptInterimLevels);
+    reporter =
+        new ProgressReporter(
+            session, this::getElapsedNanos, () -> results, lister::estimateRemainingSeconds);
   }
 
   /** Searches up to the target level, or throws {@link ResultTooLargeException}. */
@@ -139,7 +135,7 @@ final class LatticeSearch implements AutoCloseable {
 
   /** Returns whether no timeout would have let the search finish. */
   boolean hasOversizedResult() {
-    return hasOversizedResult;
+    return lister.hasOversizedResult();
   }
 
   boolean isLimitedByMaxLhs() {
@@ -190,6 +186,7 @@ final class LatticeSearch implements AutoCloseable {
 
   @Override
   public void close() {
+    reporter.close();
     progressLog.close();
     if (rankingSample != null) {
       rankingSample.releaseStorage();
@@ -254,31 +251,35 @@ final class LatticeSearch implements AutoCloseable {
     }
     rankItems(sample);
     ranked = true;
-    if (!allLevelsTooLarge) {
+    if (!hasDroppedSets) {
       history.saveBaseline(Objects.requireNonNull(state));
     }
   }
 
   private void searchLevels(RowSample sample) {
     try {
-      searchPasses(sample);
+      if (searchPasses(sample)) {
+        return;
+      }
     } catch (ResultTooLargeException e) {
-      if (allLevelsTooLarge
-          || hasOversizedResult
+      if (hasDroppedSets
+          || lister.hasOversizedResult()
           || (!resumed && deepestLevelBound > 0 && deepestLevelBound <= getCheckedLevel() + 1)) {
         throw e;
       }
-      // The agree sets and the items of deeper levels give way to the next whole level.
-      restoreCheckpoint(
-          Objects.requireNonNull(levelOneCheckpoint).get().reduceToLevelOne(session.compute));
-      recordSteps(steps.withSingleChecks(false));
-      allLevelsTooLarge = true;
       singleLevelReason = "all levels do not fit the memory";
-      searchPasses(sample);
+      steps = steps.withSingleChecks(false);
     }
+    // The agree sets and the items of deeper levels give way to the next whole level.
+    restoreCheckpoint(
+        Objects.requireNonNull(levelOneCheckpoint).get().reduceToLevelOne(session.compute));
+    saveProgress();
+    hasDroppedSets = true;
+    var _ = searchPasses(sample);
   }
 
-  private void searchPasses(RowSample sample) {
+  /** Returns false if single levels should follow on a cover without the main pass's sets. */
+  private boolean searchPasses(RowSample sample) {
     SearchState searchState = Objects.requireNonNull(state);
     RegionSearch regions = createRegionSearch(searchState, sample);
     TimeoutPolicy timeout =
@@ -338,8 +339,16 @@ final class LatticeSearch implements AutoCloseable {
         if (searchState.finished.level() >= pass.level() || background.hasFailed()) {
           background.stopPass();
         }
+        // Each single level would read all those sets, and gain only the finished pivots.
+        if (singleLevelReason != null
+            && pass.level() > singleLevel
+            && mainProgress != null
+            && mainProgress.isInFirstHalf()) {
+          return false;
+        }
       }
     }
+    return true;
   }
 
   /** Runs a pass, but leaves the last of the time to single levels if it would end too late. */
@@ -349,20 +358,21 @@ final class LatticeSearch implements AutoCloseable {
       BackgroundPass background,
       TimeoutPolicy timeout,
       CostModel costs) {
-    remainingBoundedPassSeconds =
+    remainingPassSeconds =
         pass.level() == targetLevel && mainProgress != null
             ? mainProgress.estimateRemainingSeconds()
             : -1;
     // A bounded pass by list has no pivots, and so never has an estimate.
     int pivotCount = pass.level() == PairRegion.UNLIMITED ? costs.countPivots() : 0;
-    LongSupplier deadline = timeout.createDeadline(() -> remainingBoundedPassSeconds, pivotCount);
+    LongSupplier deadline = timeout.createDeadline(() -> remainingPassSeconds, pivotCount);
     if (!Deadlines.runUntilDeadline(deadline, () -> searchPass(pass, regions, background))) {
-      if (timeout.fitsRemainingTime(remainingBoundedPassSeconds)) {
+      if (timeout.fitsRemainingTime(remainingPassSeconds)) {
         searchPass(pass, regions, background);
       } else {
         background.stopPass();
         // An unfinished background pass is repeated alone, which costs less than its single levels.
-        singleLevelReason = getCheckedLevel() >= pass.backgroundLevel() ? TOO_SLOW_REASON : null;
+        singleLevelReason =
+            getCheckedLevel() >= pass.backgroundLevel() ? TimeoutPolicy.TOO_SLOW_REASON : null;
       }
     }
   }
@@ -417,8 +427,13 @@ final class LatticeSearch implements AutoCloseable {
     PassProgress progress =
         level == targetLevel && mainProgress != null
             ? mainProgress
-            : new PassProgress(nanoClock, session.rowCount, this::reportProgress);
+            : new PassProgress(
+                nanoClock,
+                session.rowCount,
+                session.workers.getMaxThreadCount() * session.workers.listReducerIds().size(),
+                this::reportProgress);
     mainProgress = level == targetLevel ? progress : mainProgress;
+    reporter.startPass(progress, singleLevelReason == null ? mainProgress : null);
     progress.startPass(
         searchState, pass, () -> pass.backgroundLevel() > 0 && background.hasFailed());
     if (pass.backgroundLevel() > 0) {
@@ -455,84 +470,33 @@ final class LatticeSearch implements AutoCloseable {
 
   private void reportProgress(PassProgress progress) {
     saveProgress();
-    remainingBoundedPassSeconds = progress.estimateRemainingSeconds();
-    JobStatisticsCollector.SearchProgress report =
-        new JobStatisticsCollector.SearchProgress(
-            progress.getFinishedCount(),
-            progress.getPivotCount(),
-            Math.min(getCheckedLevel(), selectedColumns.length),
-            Objects.requireNonNull(results).counts(),
-            progress.equals(mainProgress) ? remainingBoundedPassSeconds : -1);
-    session.statistics.setSearchProgress(report);
-    session.log.logDetail(() ->
-        "%s position=%.2f job_ms=%d"
-            .formatted(report, progress.getPosition(), getElapsedNanos() / 1_000_000));
+    remainingPassSeconds = progress.estimateRemainingSeconds();
+    reporter.reportProgress();
   }
 
-  /**
-   * Lists the finished levels up to {@code level}, unless that turns out to exceed the limits of a
-   * result, or the timeout while single levels could still use it.
-   */
   private void listLevels(int level, boolean isSingleLevel, @Nullable TimeoutPolicy timeout) {
-    if (hasOversizedResult
-        && timeout == null
-        && !InterimEnumeration.precedesLowLevel(Objects.requireNonNull(results))) {
-      throw new ResultTooLargeException();
-    }
-    BooleanSupplier isUnderReview =
-        () -> timeout != null && !isSingleLevel && timeout.isUnderReview();
-    LongSupplier deadline =
-        () -> {
-          ListingForecast forecast = listingForecast;
-          boolean givesWay =
-              forecast != null
-                  && (forecast.isTooLarge()
-                      || (isUnderReview.getAsBoolean()
-                          && Objects.requireNonNull(timeout)
-                              .isTooSlow(forecast.estimateRemainingSeconds())));
-          return givesWay ? 0 : Long.MAX_VALUE;
-        };
-    listingForecast = null;
-    if (Deadlines.runUntilDeadline(deadline, () -> storeLevels(level, isUnderReview))) {
-      return;
-    }
-    ListingForecast forecast = Objects.requireNonNull(listingForecast);
-    hasOversizedResult |= forecast.isTooLarge();
-    if (isSingleLevel) {
-      throw new ResultTooLargeException();
-    }
-    singleLevelReason =
-        forecast.isTooLarge()
-            ? String.format(
-                Locale.ROOT,
-                "all levels have about %.0e left-hand sides, which no result can hold",
-                forecast.getItemCount())
-            : TOO_SLOW_REASON;
-  }
-
-  private void storeLevels(int level, BooleanSupplier isUnderReview) {
     session.statistics.startStep(
         level == PairRegion.UNLIMITED ? "List all items" : "List the items up to level " + level,
         Objects.requireNonNullElse(singleLevelReason, "every unrefuted candidate holds"));
-    SearchState searchState = Objects.requireNonNull(state);
-    searchState.compactCoverForEnumeration();
-    session.statistics.setCount("kept_sets", searchState.cover.countSets());
-    results =
-        progressLog.recordEnumeration(
+    if (level == targetLevel) {
+      reporter.startLastListing();
+    } else {
+      reporter.startPass(null, singleLevelReason == null ? mainProgress : null);
+    }
+    StoredLevels listed =
+        lister.listLevels(
+            Objects.requireNonNull(state),
+            Objects.requireNonNull(results),
             level,
-            output -> {
-              try (ListingForecast forecast =
-                  new ListingForecast(session, searchState, output, isUnderReview)) {
-                listingForecast = forecast;
-                return InterimEnumeration.enumerateLevels(
-                    session,
-                    searchState,
-                    Objects.requireNonNull(results),
-                    output,
-                    this::adoptInterimLevels);
-              }
-            });
-    reportProgress(new PassProgress(nanoClock, session.rowCount, this::reportProgress));
+            isSingleLevel,
+            timeout);
+    if (listed == null) {
+      singleLevelReason = lister.describeRefusal();
+    } else {
+      results = listed;
+      saveProgress();
+      reporter.reportProgress();
+    }
   }
 
   private void rankItems(RowSample sample) {

@@ -2,6 +2,7 @@ package dev.keymine.engine.search;
 
 import dev.keymine.common.BackgroundTask;
 import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.result.EnumerationOutput;
 import dev.keymine.engine.search.state.SearchState;
@@ -71,6 +72,8 @@ final class ListingForecast implements AutoCloseable {
           // In the job's pool, each scan would wait for the tasks of the enumeration.
           try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
             isTooLarge = Futures.await(executor.submit(this::exceedsLimit));
+          } catch (KeymineException e) {
+            session.log.logDetail(() -> "the forecast ends with " + e);
           }
           return true;
         });

@@ -20,6 +20,12 @@ final class PassProgress implements RegionScheduler.Listener {
   /** Less work, in pivots, gives no estimate. */
   private static final double MIN_MEASURED_PIVOT_COUNT = 3;
 
+  /** What a row of a pivot has cost on natural tables. It is all that a new pass knows. */
+  private static final double USUAL_THREAD_SECONDS_PER_ROW = 6e-6;
+
+  /** That figure weighs as much as this many measured pivots. */
+  private static final double PRIOR_PIVOT_COUNT = 3;
+
   /** The share of the time that all pivots have equally. */
   private static final double SHUFFLE_SHARE = 0.75;
 
@@ -42,6 +48,7 @@ final class PassProgress implements RegionScheduler.Listener {
 
   private final LongSupplier nanoClock;
   private final long rowCount;
+  private final double usualPivotSeconds;
   private final Consumer<PassProgress> listener;
   private volatile @Nullable Run run;
   private volatile long lastPivotNanos;
@@ -70,9 +77,11 @@ final class PassProgress implements RegionScheduler.Listener {
       SearchState state, SearchPlanner.Pass pass, long initialWork, BooleanSupplier mustEnd) {}
 
   /** {@code listener} is called by one thread at a time. */
-  PassProgress(LongSupplier nanoClock, long rowCount, Consumer<PassProgress> listener) {
+  PassProgress(
+      LongSupplier nanoClock, long rowCount, int threadCount, Consumer<PassProgress> listener) {
     this.nanoClock = nanoClock;
     this.rowCount = rowCount;
+    usualPivotSeconds = USUAL_THREAD_SECONDS_PER_ROW * rowCount / Math.max(1, threadCount);
     this.listener = listener;
   }
 
@@ -96,7 +105,11 @@ final class PassProgress implements RegionScheduler.Listener {
     return lastPivotNanos;
   }
 
-  synchronized int getFinishedCount() {
+  synchronized boolean isInFirstHalf() {
+    return 2 * position < pivotCount;
+  }
+
+  private synchronized int getFinishedCount() {
     return (int) position;
   }
 
@@ -108,15 +121,27 @@ final class PassProgress implements RegionScheduler.Listener {
     return pivotCount;
   }
 
-  /** Returns -1 if there is no estimate. */
+  /** Returns the job's remaining time from measured pivots alone, or -1 if they are too few. */
   synchronized double estimateRemainingSeconds() {
-    if (position - Math.max(0, initialPosition) < MIN_MEASURED_PIVOT_COUNT) {
-      return -1;
-    }
+    return position - Math.max(0, initialPosition) < MIN_MEASURED_PIVOT_COUNT
+        ? -1
+        : extrapolateTime(0);
+  }
+
+  /** The same, but from the usual cost of a pivot while few are measured; -1 without pivots. */
+  synchronized double forecastRemainingSeconds() {
+    return pivotCount == 0 ? -1 : extrapolateTime(PRIOR_PIVOT_COUNT);
+  }
+
+  @GuardedBy("this")
+  private double extrapolateTime(double priorPivotCount) {
     double expectedCount = position + NEEDED_SHARE * (pivotCount - position);
     double finishedShare = estimateTimeShare(position / expectedCount);
     double measuredShare = finishedShare - estimateTimeShare(initialPosition / expectedCount);
-    return elapsedNanos / 1e9 * (1 - finishedShare + TAIL_SHARE) / measuredShare;
+    double passSeconds =
+        (elapsedNanos / 1e9 + priorPivotCount * usualPivotSeconds)
+            / (measuredShare + priorPivotCount / expectedCount);
+    return passSeconds * (1 - finishedShare + TAIL_SHARE);
   }
 
   @Override

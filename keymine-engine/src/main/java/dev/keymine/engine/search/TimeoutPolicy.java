@@ -8,17 +8,25 @@ import java.util.function.LongSupplier;
  * Decides when a job with a timeout gives up the pass of several levels for single levels.
  *
  * <p>Single levels must get over half of the time, so that a job keeps what {@code --max-lhs} would
- * finish in that half. A pass that is clearly too slow therefore ends after a third. One that may
- * still finish goes on, since the whole result is worth more. Thread-safe.
+ * finish in that half. A pass that is clearly too slow therefore ends after a third, or sooner. One
+ * that may still finish goes on, since the whole result is worth more. Thread-safe.
  */
 final class TimeoutPolicy {
+  static final String TOO_SLOW_REASON = "all levels do not fit the time";
+
   /** Single levels always get this time, but from a quarter to two thirds of what remains. */
   private static final Duration SINGLE_LEVEL_TIME = Duration.ofSeconds(5);
 
   /** A pass is too slow if it is estimated to need this many times the remaining time. */
   private static final double TOO_SLOW_FACTOR = 1.5;
 
-  /** So is one that has no estimate yet, and more pivots than this, which cannot all be running. */
+  /** Before the review, it is only at this factor, since early estimates are less accurate. */
+  private static final double HOPELESS_FACTOR = 4;
+
+  /**
+   * A pass is also too slow if it has no estimate yet, and more pivots than this, which cannot all
+   * be running.
+   */
   private static final int MAX_UNMEASURED_PIVOT_COUNT = 12;
 
   private final LongSupplier nanoClock;
@@ -43,9 +51,10 @@ final class TimeoutPolicy {
     return seconds >= 0 && seconds * 1e9 <= endNanos - nanoClock.getAsLong();
   }
 
-  /** Returns whether work that is estimated to need {@code seconds} is clearly too slow. */
+  /** Returns whether work that is estimated to need {@code seconds}, or -1, should end now. */
   boolean isTooSlow(double seconds) {
-    return seconds >= 0 && !fitsRemainingTime(seconds / TOO_SLOW_FACTOR);
+    return seconds >= 0
+        && !fitsRemainingTime(seconds / (isUnderReview() ? TOO_SLOW_FACTOR : HOPELESS_FACTOR));
   }
 
   /**
@@ -64,9 +73,14 @@ final class TimeoutPolicy {
         endNanos - Math.min(endNanos - reviewNanos, availableNanos - availableNanos / 4);
     return () -> {
       double seconds = remainingSeconds.getAsDouble();
-      boolean isTooSlow =
-          isTooSlow(seconds) || (seconds < 0 && pivotCount > MAX_UNMEASURED_PIVOT_COUNT);
       long nowNanos = nanoClock.getAsLong();
+      if (seconds >= 0 && !fitsRemainingTime(seconds / HOPELESS_FACTOR)) {
+        return 0;
+      }
+      boolean isTooSlow =
+          seconds < 0
+              ? pivotCount > MAX_UNMEASURED_PIVOT_COUNT
+              : !fitsRemainingTime(seconds / TOO_SLOW_FACTOR);
       return Math.min(lastNanos - nowNanos, isTooSlow ? firstNanos - nowNanos : Long.MAX_VALUE);
     };
   }

@@ -14,8 +14,8 @@ class TimeoutPolicyTest {
       new TimeoutPolicy(clockNanos::get, Duration.ofSeconds(120).toNanos());
 
   @ParameterizedTest
-  @CsvSource({"1000, 40, 40", "-1, 40, 40", "100, 40, 90", "-1, 6, 90"})
-  void endsOnlyAPassThatIsTooSlowAfterAThird(
+  @CsvSource({"1000, 40, 0", "400, 40, 40", "-1, 40, 40", "100, 40, 90", "-1, 6, 90"})
+  void endsAHopelessPassAtOnceAndASlowOneAfterAThird(
       double remainingSeconds, int pivotCount, long expectedSeconds) {
     assertThat(policy.createDeadline(() -> remainingSeconds, pivotCount).getAsLong())
         .isEqualTo(Duration.ofSeconds(expectedSeconds).toNanos());

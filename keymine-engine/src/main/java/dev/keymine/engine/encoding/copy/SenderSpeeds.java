@@ -21,7 +21,13 @@ public final class SenderSpeeds {
   /** The duration of later steps that halves the weight of a measurement. */
   private static final double HALF_LIFE_NANOS = 30e9;
 
-  /** Healthy workers differ this much from the median in a scan. */
+  /**
+   * A worker is compared with the one that only this fraction of all is slower than. If many are
+   * slow, they are busy with their tasks, and moving their rows only costs new row copies.
+   */
+  private static final int MAX_SLOW_DIVISOR = 5;
+
+  /** Healthy workers differ this much from that one in a scan. */
   private static final double MIN_HEALTHY_SCAN_SPEED = 0.6;
 
   /** A pull also waits for the holder's other work. */
@@ -30,7 +36,11 @@ public final class SenderSpeeds {
   /** {@code size} counts the rows of a scan, or the bytes of a pull. */
   public record Measurement(String workerId, long size, long elapsedNanos) {}
 
-  private record Times(double expectedNanos, double actualNanos) {}
+  private record Times(double expectedNanos, double actualNanos) {
+    double getSpeed() {
+      return expectedNanos / actualNanos;
+    }
+  }
 
   private record PullSum(int count, double bytes, double nanos) {
     PullSum addSum(PullSum other) {
@@ -39,12 +49,16 @@ public final class SenderSpeeds {
   }
 
   /** A moving average of one kind of step. Long steps count most. */
-  private record History(double minHealthySpeed, Map<String, Times> timesByWorker) {
-    History(double minHealthySpeed) {
-      this(minHealthySpeed, new ConcurrentHashMap<>());
+  private static final class History {
+    private final double minHealthyRatio;
+    private final Map<String, Times> timesByWorker = new ConcurrentHashMap<>();
+    private volatile double minHealthySpeed;
+
+    History(double minHealthyRatio) {
+      this.minHealthyRatio = minHealthyRatio;
     }
 
-    void addStep(Map<String, Times> step, double stepNanos) {
+    synchronized void addStep(Map<String, Times> step, double stepNanos) {
       double weight = Math.pow(0.5, stepNanos / HALF_LIFE_NANOS);
       // A worker that has lost all its rows gradually gets some again, which shows whether it has
       // recovered.
@@ -58,11 +72,15 @@ public final class SenderSpeeds {
               latest,
               (a, b) ->
                   new Times(a.expectedNanos + b.expectedNanos, a.actualNanos + b.actualNanos)));
+      double[] speeds =
+          timesByWorker.values().stream().mapToDouble(Times::getSpeed).sorted().toArray();
+      int index = Math.min(speeds.length - 1, Math.max(1, speeds.length / MAX_SLOW_DIVISOR));
+      minHealthySpeed = minHealthyRatio * Math.min(1, speeds[index]);
     }
 
     double getSpeed(String workerId) {
       Times times = timesByWorker.get(workerId);
-      double speed = times == null ? 1 : times.expectedNanos / times.actualNanos;
+      double speed = times == null ? 1 : times.getSpeed();
       return speed >= minHealthySpeed ? 1 : speed;
     }
   }
@@ -112,6 +130,11 @@ public final class SenderSpeeds {
     return Math.min(scans.getSpeed(workerId), pulls.getSpeed(workerId));
   }
 
+  /** Returns whether the reducers wait for the slices of {@code holderId}. */
+  public boolean delaysPulls(String holderId) {
+    return pulls.getSpeed(holderId) < 1;
+  }
+
   /**
    * A small slice takes about as long as the median one, so a new worker is not slow for having few
    * rows. A slow worker must be on time for its size, or it would get its rows back at once.
@@ -122,8 +145,7 @@ public final class SenderSpeeds {
     double medianBytes = computeMedian(pullSumsByHolder.values(), sum -> sum.bytes / sum.count);
     Map<String, Times> step = new HashMap<>();
     pullSumsByHolder.forEach((holderId, sum) -> {
-      double sliceCount =
-          Math.max(sum.bytes / medianBytes, pulls.getSpeed(holderId) < 1 ? 0 : sum.count);
+      double sliceCount = Math.max(sum.bytes / medianBytes, delaysPulls(holderId) ? 0 : sum.count);
       step.put(holderId, new Times(sliceCount * medianNanos, sum.nanos));
     });
     return step;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.encoding.copy.SenderSpeeds.Measurement;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SenderSpeedsTest {
@@ -33,6 +34,19 @@ class SenderSpeedsTest {
 
     recordPulls(10, 20 * SLICE_BYTES, 20 * PULL_NANOS);
     assertThat(speeds.getSpeed("tested")).isOne();
+  }
+
+  @Test
+  void takesOnlyAnOutlierForSlowIfManySendersAreBusy() {
+    speeds.recordScan(
+        IntStream.range(0, 20)
+            .mapToObj(index ->
+                new Measurement(
+                    "w" + index, 1000, (index == 0 ? 10 : index < 8 ? 2 : 1) * 1_000_000_000L))
+            .toList());
+
+    assertThat(IntStream.range(0, 20).filter(index -> speeds.getSpeed("w" + index) < 1))
+        .containsExactly(0);
   }
 
   /** Records ten tasks a second, each with a slice of the tested and of two usual holders. */
