@@ -31,6 +31,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [bit-sliced-screens](bit-sliced-screens.md) | Wide tables and weighted thresholds for schemas with many small columns |
 | | [near-rules](near-rules.md) | Nearly true rules before the pivots, and proxies |
 | | [candidate-lists](candidate-lists.md) | The low levels from a list of candidates |
+| | [background-pass](background-pass.md) | The low levels beside the pivots, and the steps before the first pivot |
 | | [cold-pipeline](cold-pipeline.md) | The cold job: scan, encoding and single checks (*removed:* the seeding of sparse columns) |
 | | [next-night](next-night.md) | Reuse of an earlier job, as a scope of the search |
 | | [basis-search](basis-search.md) | Probes, the basis, and two-byte fingerprints |

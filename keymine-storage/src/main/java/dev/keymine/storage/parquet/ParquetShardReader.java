@@ -163,6 +163,19 @@ public final class ParquetShardReader implements ShardReader {
     return split;
   }
 
+  /** Reads no page header, so a file whose checksum is cached is not read at all. */
+  @Override
+  public boolean skipBytes() {
+    SelectedGroup next = rowGroups.poll();
+    if (next == null) {
+      file.finishChecksum(footer.footerOffset());
+      return false;
+    }
+    file.advanceChecksum(
+        file.decodePart("row group", () -> RowGroups.getEndOffset(next.rowGroup())));
+    return true;
+  }
+
   /** Positions the cursors, and returns the row count. */
   private long startRowGroup(RowGroup rowGroup) {
     long rowCount = Objects.checkIndex(rowGroup.numRows(), Long.MAX_VALUE);

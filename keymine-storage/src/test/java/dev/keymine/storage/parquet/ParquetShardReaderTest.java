@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.SchemaUnion;
+import dev.keymine.storage.ShardChecksums;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.TestTables;
@@ -275,16 +276,7 @@ class ParquetShardReaderTest {
     String checksum = readColumn(intact, schema, 0, "");
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length * 3 / 4]++;
-    DataFile copy = new LocalFile(Files.write(directory.resolve("copy"), bytes));
-    // A disk that returns other bytes of the second column, with unchanged attributes.
-    DataFile corrupt =
-        (DataFile)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {DataFile.class},
-                (_, method, arguments) ->
-                    method.invoke(
-                        method.getName().equals("openChannel") ? copy : intact, arguments));
+    DataFile corrupt = replaceBytes(intact, bytes);
 
     assertThat(readColumn(corrupt, schema, 0, checksum)).isEqualTo(checksum);
     assertThatThrownBy(() -> readColumn(corrupt, schema, 1, checksum))
@@ -297,13 +289,55 @@ class ParquetShardReaderTest {
     assertThat(readColumn(intact, schema, 0, checksum)).isNotEqualTo(checksum);
   }
 
+  @Test
+  void finishesACachedChecksumWithoutReadingTheRowGroups() throws SQLException, IOException {
+    Path file =
+        writeParquet(
+            "table",
+            "SELECT hash(i) a FROM range(100000) t(i)",
+            "COMPRESSION uncompressed, ROW_GROUP_SIZE 10000");
+    DataFile intact = new LocalFile(file);
+    TableSchema schema = TestTables.inferSchema(file);
+    String checksum = readColumn(intact, schema, 0, "");
+    byte[] bytes = Files.readAllBytes(file);
+    Arrays.fill(bytes, bytes.length / 4, bytes.length * 3 / 4, (byte) 0);
+    DataFile corrupt = replaceBytes(intact, bytes);
+
+    assertThat(skipRows(intact, schema, "")).isEqualTo(checksum);
+    assertThat(skipRows(corrupt, schema, checksum)).isEqualTo(checksum);
+    assertThat(skipRows(corrupt, schema, "")).isNotEqualTo(checksum);
+  }
+
+  /** Returns {@code file} on a disk that returns {@code bytes}, with unchanged attributes. */
+  private DataFile replaceBytes(DataFile file, byte[] bytes) throws IOException {
+    DataFile copy = new LocalFile(Files.write(directory.resolve("copy"), bytes));
+    return (DataFile)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {DataFile.class},
+            (_, method, arguments) ->
+                method.invoke(method.getName().equals("openChannel") ? copy : file, arguments));
+  }
+
+  private static String skipRows(DataFile file, TableSchema schema, String expectedChecksum) {
+    try (ShardReader reader = openReader(file, schema, expectedChecksum)) {
+      return ShardChecksums.finishChecksum(reader);
+    }
+  }
+
+  private static ShardReader openReader(
+      DataFile file, TableSchema schema, String expectedChecksum) {
+    ShardReader reader =
+        new ParquetShardReader(
+            file, ShardFile.ofLocalPath("table"), schema.columns(), SplitSizing.DEFAULT);
+    reader.expectChecksum(expectedChecksum);
+    return reader;
+  }
+
   /** Decodes one column, and returns the file's checksum. */
   private static String readColumn(
       DataFile file, TableSchema schema, int columnIndex, String expectedChecksum) {
-    try (ShardReader reader =
-        new ParquetShardReader(
-            file, ShardFile.ofLocalPath("table"), schema.columns(), SplitSizing.DEFAULT)) {
-      reader.expectChecksum(expectedChecksum);
+    try (ShardReader reader = openReader(file, schema, expectedChecksum)) {
       for (ShardReader.Split split; (split = reader.readSplit()) != null; ) {
         split.parse(batch -> batch.getColumn(columnIndex));
       }

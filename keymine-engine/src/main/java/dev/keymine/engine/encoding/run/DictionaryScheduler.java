@@ -7,6 +7,7 @@ import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -19,10 +20,10 @@ import java.util.stream.IntStream;
  */
 public final class DictionaryScheduler {
   /**
-   * The most batches that run at once. With 2, the workers have the second to encode while the
-   * first waits at its barrier.
+   * The most batches that run at once. A worker needs two to keep its link busy, while a third
+   * waits at its barrier for a slow worker.
    */
-  private static final int MAX_CONCURRENT_BATCH_COUNT = 2;
+  private static final int MAX_CONCURRENT_BATCH_COUNT = 3;
 
   /** Columns share a batch while a shard has at most this many bytes of values in them. */
   private static final long MAX_BATCH_SHARD_BYTES = 32 << 20;
@@ -128,7 +129,8 @@ public final class DictionaryScheduler {
   }
 
   /**
-   * Returns the groups, with the largest columns first, so that a small one runs alone at the end.
+   * Returns the groups from the largest to the smallest, but that one first: it mostly waits for
+   * its few owners, and would otherwise run alone at the end.
    */
   private List<Group> groupColumns(List<Column> columns) {
     List<Column> sorted = new ArrayList<>(columns);
@@ -153,6 +155,7 @@ public final class DictionaryScheduler {
           DictionaryPlanner.countOwnerBytes(column.passes(), ownerCount, this::estimateLikelyBytes);
       Arrays.setAll(group.likelyBytesByOwner, i -> group.likelyBytesByOwner[i] + likelyBytes[i]);
     }
+    Collections.rotate(groups, 1);
     return groups;
   }
 

@@ -47,7 +47,9 @@ public final class FingerprintShuffler {
   private static final double MAX_SHARED_WAVE_BYTES = 128 << 20;
 
   private static final int MAX_PARTS_PER_WAVE = 64;
-  private static final int MAX_CONCURRENT_WAVE_COUNT = 4;
+
+  /** Each wave waits twice for its slowest worker, so more of them than of stages run at once. */
+  private static final double WAVES_PER_CONCURRENT_SHUFFLE = 1.5;
 
   /**
    * The keys of one check on the driver, as a multiple of {@code maxConflictCount}: senders and
@@ -168,7 +170,7 @@ public final class FingerprintShuffler {
           remainder -> remainder.stream().allMatch(range -> range.check().hasOverflowed()),
           (remainder, capacityBytes) ->
               startWave(remainder, capacityBytes * RecordLayout.MEMORY_FACTOR, onVerified),
-          MAX_CONCURRENT_WAVE_COUNT);
+          (int) (WAVES_PER_CONCURRENT_SHUFFLE * shuffler.countConcurrentShuffles()));
       shuffler.saveProgress();
     }
   }
