@@ -42,7 +42,7 @@ public final class NegativeCover {
    * @param runId random, so that it also differs between covers
    * @param compacted whether the run has no redundant sets, apart from what other runs contain
    */
-  public record Run(long runId, PackedSets sets, boolean compacted) {
+  public record Run(long runId, PackedSets sets, boolean compacted, long setCount) {
     public int findHighestBit() {
       return sets.blocks().getFirst().first().findHighestBit();
     }
@@ -193,7 +193,7 @@ public final class NegativeCover {
 
   public long countSets() {
     Contents current = getContents();
-    return current.list.size() + current.getPackedSets().countSets();
+    return current.list.size() + current.runs.stream().mapToLong(Run::setCount).sum();
   }
 
   /** Returns all sets, which the caller must not change. It unpacks the runs on each call. */
@@ -297,7 +297,8 @@ public final class NegativeCover {
     List<Run> runs = new ArrayList<>();
     for (List<PackedSets.Block> blocks : groups.values()) {
       long runId = ThreadLocalRandom.current().nextLong();
-      runs.add(new Run(runId, new PackedSets(sets.wordCount(), blocks), compacted));
+      PackedSets runSets = new PackedSets(sets.wordCount(), blocks);
+ runs.add(new Run(runId, runSets, compacted, runSets.countSets()));
     }
     return runs;
   }

@@ -74,7 +74,10 @@ public final class SearchState {
   /** As {@link #finished}, it changes only once the cover has every set that it relies on. */
   public volatile OpenCandidates openCandidates = OpenCandidates.NONE;
 
-  private volatile Supplier<OpenPivots> openPivots = () -> OpenPivots.NONE;
+  /** The latest runs of the cover that fitted the memory, with room for any list. */
+ private volatile List<NegativeCover.Run> fittingRuns = List.of();
+
+ private volatile Supplier<OpenPivots> openPivots = () -> OpenPivots.NONE;
 
   private final ClusterSession session;
   private final boolean reduced;
@@ -276,10 +279,7 @@ public final class SearchState {
         session.statistics.measureTime(
             "cover_microseconds",
             () -> {
-              addSets.run();
-              compactor.compactGrownRuns();
-              return fitsMemory();
-            });
+              addSets.run(); return maintainRuns(); });
     addedSetCount.addAndGet(setCount);
     if (!fits) {
       compactCover();
@@ -289,16 +289,28 @@ public final class SearchState {
     }
   }
 
-  /**
-   * A packed cover also needs the memory to unpack a selection, and to be enumerated. It may be
+  /** Returns {@link #fitsMemory}. This reads the header of every block, so only after a change. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean maintainRuns() {
+    List<NegativeCover.Run> runs = cover.getContents().runs();
+    if (runs == fittingRuns && !runs.isEmpty()) {
+      return true;
+    }
+    compactor.compactGrownRuns();
+    boolean fits = fitsMemory();
+    fittingRuns = fits && fitsPacked() ? runs : List.of();
+    return fits;
+  }
+
+  /** * A packed cover also needs the memory to unpack a selection, and to be enumerated. It may be
    * spilled.
    */
   private boolean fitsMemory() {
-    return canUnpackCover()
-        || (countUnpackedCapacity() >= reader.getMaxSelectionCount()
-            && ResultBuilder.fitsPool(cover, session.engineConfig.memoryBytes())
+    return canUnpackCover() || (fitsPacked() && ResultBuilder.fitsPool(cover, session.engineConfig.memoryBytes())
             && budget.fitCover(cover));
   }
+
+  private boolean fitsPacked() { return countUnpackedCapacity() >= reader.getMaxSelectionCount(); }
 
   /** Removes nearly all redundant sets from the cover. Thread-safe. */
   public void compactCover() {

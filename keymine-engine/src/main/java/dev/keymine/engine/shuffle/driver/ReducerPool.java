@@ -1,5 +1,6 @@
 package dev.keymine.engine.shuffle.driver;
 
+import java.util.concurrent.TimeUnit;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.WorkerCapacity;
@@ -44,6 +45,9 @@ final class ReducerPool {
 
   @GuardedBy("this")
   private double openShare;
+
+ /** When the running tasks were last searched for overdue ones. */
+ @GuardedBy("this") private long backupNanos = System.nanoTime();
 
   /** Waits until the holders can keep outputs that take {@code share} of their memory for those. */
   synchronized void admitStage(double share, boolean isUrgent) {
@@ -115,8 +119,10 @@ final class ReducerPool {
     for (StagePass<?> pass : passes) {
       pass.startTasks(heldReducers);
     }
-    for (StagePass<?> pass : passes) {
-      pass.startBackups();
+    long nowNanos = System.nanoTime();
+    if (nowNanos - backupNanos >= TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS)) {
+      backupNanos = nowNanos;
+      passes.forEach(StagePass::startBackups);
     }
   }
 
