@@ -75,11 +75,7 @@ public final class CoverCompactor {
     if (failure != null) {
       throw KeymineException.from(failure);
     }
-    long rangeSize =
-        Math.min(
-            (long) RANGE_FACTOR * session.config.maxUnpackedSetCount(),
-            countFittingSets(Use.COMPACTION_DURING_SEARCH));
-    compactGroups(CoverCompactor::hasGrown, rangeSize, this::runInBackground);
+    compactGroups(CoverCompactor::hasGrown, getSearchRangeSize(), this::runInBackground);
   }
 
   /** Compacts the whole cover, in ranges as large as the memory allows. */
@@ -101,6 +97,25 @@ public final class CoverCompactor {
     return compactRange(
         new CompactSets(session.tag, sets, rhs.retainBelow(0), null, columns, rhs),
         listWorkerIds());
+  }
+
+  /**
+   * As {@link #compactWithin}, for any number of sets. It stops, with redundant sets, once a pass
+   * over several ranges no longer halves them.
+   */
+  PackedSets compactAllWithin(PackedSets sets, ColumnSet columns, ColumnSet rhs) {
+    PackedSets kept = sets;
+    for (long previousCount = Long.MAX_VALUE; !kept.blocks().isEmpty() && kept.countSets() <= previousCount / 2; ) {
+      List<PackedSets> ranges = kept.splitBlocks(getSearchRangeSize());
+      previousCount = ranges.size() == 1 ? 0 : kept.countSets();
+      kept = PackedSets.concatenate(wordCount,
+          Futures.mapConcurrently(ranges, listWorkerIds().size(), range -> compactWithin(range, columns, rhs)));
+    }
+    return kept;
+  }
+
+  private long getSearchRangeSize() {
+    return Math.min((long) RANGE_FACTOR * session.config.maxUnpackedSetCount(), countFittingSets(Use.COMPACTION_DURING_SEARCH));
   }
 
   private long countFittingSets(Use use) {

@@ -1,5 +1,6 @@
 package dev.keymine.engine.cover;
 
+import java.util.function.Supplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.kernel.region.BranchPlanner;
@@ -38,6 +39,9 @@ public final class CoverReader {
   /** At least the number of regions that are searched at once. */
   private static final int CACHED_REGION_COUNT = 12;
 
+  /** The pivots that have cells at the same time. */
+  private static final int MAX_REGION_COVER_COUNT = 8;
+
   private final ClusterSession session;
   private final NegativeCover cover;
   private final CoverCompactor compactor;
@@ -45,6 +49,10 @@ public final class CoverReader {
 
   @GuardedBy("this")
   private final SequencedMap<PairRegion, Inherited> cache = new LinkedHashMap<>();
+
+  /** The most recently used one is last. */
+  @GuardedBy("this")
+  private final List<RegionCover> regionCovers = new ArrayList<>();
 
   /** {@code coverSize} is the size of the cover from which the sets were selected. */
   private record Inherited(PackedSets sets, long coverSize) {}
@@ -59,6 +67,35 @@ public final class CoverReader {
   /** Returns the most sets that a plan unpacks at first. */
   public long getMaxSelectionCount() {
     return (long) SELECTION_FACTOR * session.config.maxUnpackedSetCount();
+  }
+
+  /**
+   * Announces many plans and selections within {@code region}, which then do not each read a large
+   * cover.
+   */
+  public synchronized void prepareSubregions(PairRegion region) {
+    NegativeCover.Contents contents = cover.getContents();
+    if (contents.runs().isEmpty() || findRegionCover(region) != null) {
+      return;
+    }
+    PackedSets sets = PackedSets.concatenate(region.rhs().words().length,
+        List.of(packNewestSets(contents, region), contents.getPackedSets()));
+    regionCovers.add(new RegionCover(region, sets, compactor, session.config.maxUnpackedSetCount(), session.compute));
+    if (regionCovers.size() > MAX_REGION_COVER_COUNT) {
+      regionCovers.removeFirst();
+    }
+  }
+
+  /** Must follow each addition to the cover. */
+  public void recordAddedSets(Supplier<PackedSets> sets) {
+    List<RegionCover> covers;
+    synchronized (this) {
+      covers = List.copyOf(regionCovers);
+    }
+    if (!covers.isEmpty()) {
+      PackedSets added = sets.get();
+      covers.forEach(regionCover -> regionCover.addSets(added));
+    }
   }
 
   /** As {@link #selectPackedSets}, from {@code added} sets instead of the whole cover. */
@@ -78,11 +115,7 @@ public final class CoverReader {
    * the <em>inherited</em> others the largest that are maximal within its columns.
    */
   public PackedSets selectPackedSets(PairRegion region, long maxOwnCount) {
-    NegativeCover.Contents contents = cover.getContents();
-    PackedSets newest =
-        PackedSets.packSets(
-            BranchPlanner.selectSets(session.context.kernels(), contents.list(), region),
-            session.compute);
+    NegativeCover.Contents contents = readContents(region); PackedSets newest = packNewestSets(contents, region);
     PackedSets all =
         PackedSets.concatenate(newest.wordCount(), List.of(newest, contents.getPackedSets()));
     RegionSelector selector = new RegionSelector(region, session.compute);
@@ -114,7 +147,7 @@ public final class CoverReader {
    */
   public List<Branch> planBranches(
       PairRegion region, int[] order, List<ColumnSet> closures, Implications implications) {
-    return planBranches(cover.getContents(), region, order, closures, implications);
+    return planBranches(readContents(region), region, order, closures, implications);
   }
 
   /** The same, for the present or earlier {@code contents} of the cover. */
@@ -155,6 +188,33 @@ public final class CoverReader {
         ranked = ranked.without(branch.column());
       }
     }
+  }
+
+  /** Returns contents that refute the same within {@code region} as the cover's. */
+  private NegativeCover.Contents readContents(PairRegion region) {
+    RegionCover regionCover = findRegionCover(region);
+    PackedSets sets = regionCover == null ? null : regionCover.readSets();
+    if (sets == null) {
+      return cover.getContents();
+    }
+    session.statistics.addCount("region_cover_reads", 1);
+    NegativeCover part = new NegativeCover(region.rhs());
+    part.addPacked(sets, /* compacted= */ false);
+    return part.getContents();
+  }
+
+  private synchronized @Nullable RegionCover findRegionCover(PairRegion region) {
+    for (int i = regionCovers.size() - 1; i >= 0; i--) {
+      if (regionCovers.get(i).containsRegion(region)) {
+        regionCovers.add(regionCovers.remove(i));
+        return regionCovers.getLast();
+      }
+    }
+    return null;
+  }
+
+  private PackedSets packNewestSets(NegativeCover.Contents contents, PairRegion region) {
+    return PackedSets.packSets(BranchPlanner.selectSets(session.context.kernels(), contents.list(), region), session.compute);
   }
 
   private long[][] joinSets(long[][] sets, PackedSets packed) {

@@ -253,7 +253,7 @@ public final class SearchState {
 
   /** Thread-safe. */
   public void addAgreeSets(long[][] agreeSets) {
-    extendCover(agreeSets[0].length, () -> cover.addAll(agreeSets, session.compute));
+    extendCover(agreeSets[0].length, () -> { cover.addAll(agreeSets, session.compute); reader.recordAddedSets(() -> PackedSets.packSets(agreeSets, session.compute)); });
   }
 
   /** Adds the sets of {@code parts}, each of which has no redundant sets. Thread-safe. */
@@ -265,7 +265,7 @@ public final class SearchState {
   /** {@code compacted} is whether {@code all} has no redundant sets. Thread-safe. */
   public void addPackedSets(PackedSets all, boolean compacted) {
     if (all.countSets() > maxListSize / 4) {
-      extendCover(all.countSets(), () -> cover.addPacked(all, compacted));
+      extendCover(all.countSets(), () -> { cover.addPacked(all, compacted); reader.recordAddedSets(() -> all); });
       return;
     }
     long[][] sets = all.unpackSets(session.compute);

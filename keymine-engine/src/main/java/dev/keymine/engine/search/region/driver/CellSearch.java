@@ -31,7 +31,8 @@ record CellSearch(
 
   /** Returns the branches that are left. A task of a stage should not exceed {@code rowLimit}. */
   @Nullable RegionSplit searchCell(RegionTask cell, double rowLimit) {
-    session.statistics.addCount("cells", 1);
+    state.reader.prepareSubregions(cell.region());
+ session.statistics.addCount("cells", 1);
     Measurement measurement = measureCell(cell);
     long rowCount = measurement.rowCount;
     if (rowCount < 2 || !measurement.constants.intersect(cell.region().excluded()).isEmpty()) {
