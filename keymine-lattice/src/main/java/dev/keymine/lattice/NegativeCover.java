@@ -298,7 +298,7 @@ public final class NegativeCover {
     for (List<PackedSets.Block> blocks : groups.values()) {
       long runId = ThreadLocalRandom.current().nextLong();
       PackedSets runSets = new PackedSets(sets.wordCount(), blocks);
- runs.add(new Run(runId, runSets, compacted, runSets.countSets()));
+      runs.add(new Run(runId, runSets, compacted, runSets.countSets()));
     }
     return runs;
   }

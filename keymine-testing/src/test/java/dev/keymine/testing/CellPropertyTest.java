@@ -61,7 +61,7 @@ class CellPropertyTest {
             checkNights(
                 random, directory, random.nextInt(40, MAX_SMALL_ROW_COUNT), drawConfig(random)));
     assertCounted(30, "block_shuffles", "partner_shuffles", "heavy_splits", "partial_tasks");
-    assertCounted(3, "divided_cells", "constant_heavy_parts");
+    assertCounted(3, "divided_cells", "constant_heavy_parts", "merged_cells", "region_cover_reads");
     assertCounted(3, "new_pair_shuffles", "lost_agree_sets", "checkpoints_restored", "retries");
   }
 

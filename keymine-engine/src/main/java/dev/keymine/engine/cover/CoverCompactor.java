@@ -105,17 +105,23 @@ public final class CoverCompactor {
    */
   PackedSets compactAllWithin(PackedSets sets, ColumnSet columns, ColumnSet rhs) {
     PackedSets kept = sets;
-    for (long previousCount = Long.MAX_VALUE; !kept.blocks().isEmpty() && kept.countSets() <= previousCount / 2; ) {
+    for (long previousCount = Long.MAX_VALUE;
+        !kept.blocks().isEmpty() && kept.countSets() <= previousCount / 2; ) {
       List<PackedSets> ranges = kept.splitBlocks(getSearchRangeSize());
       previousCount = ranges.size() == 1 ? 0 : kept.countSets();
-      kept = PackedSets.concatenate(wordCount,
-          Futures.mapConcurrently(ranges, listWorkerIds().size(), range -> compactWithin(range, columns, rhs)));
+      kept =
+          PackedSets.concatenate(
+              wordCount,
+              Futures.mapConcurrently(
+                  ranges, listWorkerIds().size(), range -> compactWithin(range, columns, rhs)));
     }
     return kept;
   }
 
   private long getSearchRangeSize() {
-    return Math.min((long) RANGE_FACTOR * session.config.maxUnpackedSetCount(), countFittingSets(Use.COMPACTION_DURING_SEARCH));
+    return Math.min(
+        (long) RANGE_FACTOR * session.config.maxUnpackedSetCount(),
+        countFittingSets(Use.COMPACTION_DURING_SEARCH));
   }
 
   private long countFittingSets(Use use) {

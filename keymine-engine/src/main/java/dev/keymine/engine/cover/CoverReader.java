@@ -1,6 +1,5 @@
 package dev.keymine.engine.cover;
 
-import java.util.function.Supplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.kernel.region.BranchPlanner;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,9 +78,13 @@ public final class CoverReader {
     if (contents.runs().isEmpty() || findRegionCover(region) != null) {
       return;
     }
-    PackedSets sets = PackedSets.concatenate(region.rhs().words().length,
-        List.of(packNewestSets(contents, region), contents.getPackedSets()));
-    regionCovers.add(new RegionCover(region, sets, compactor, session.config.maxUnpackedSetCount(), session.compute));
+    PackedSets sets =
+        PackedSets.concatenate(
+            region.rhs().words().length,
+            List.of(packNewestSets(contents, region), contents.getPackedSets()));
+    regionCovers.add(
+        new RegionCover(
+            region, sets, compactor, session.config.maxUnpackedSetCount(), session.compute));
     if (regionCovers.size() > MAX_REGION_COVER_COUNT) {
       regionCovers.removeFirst();
     }
@@ -115,7 +119,8 @@ public final class CoverReader {
    * the <em>inherited</em> others the largest that are maximal within its columns.
    */
   public PackedSets selectPackedSets(PairRegion region, long maxOwnCount) {
-    NegativeCover.Contents contents = readContents(region); PackedSets newest = packNewestSets(contents, region);
+    NegativeCover.Contents contents = readContents(region);
+    PackedSets newest = packNewestSets(contents, region);
     PackedSets all =
         PackedSets.concatenate(newest.wordCount(), List.of(newest, contents.getPackedSets()));
     RegionSelector selector = new RegionSelector(region, session.compute);
@@ -214,7 +219,9 @@ public final class CoverReader {
   }
 
   private PackedSets packNewestSets(NegativeCover.Contents contents, PairRegion region) {
-    return PackedSets.packSets(BranchPlanner.selectSets(session.context.kernels(), contents.list(), region), session.compute);
+    return PackedSets.packSets(
+        BranchPlanner.selectSets(session.context.kernels(), contents.list(), region),
+        session.compute);
   }
 
   private long[][] joinSets(long[][] sets, PackedSets packed) {

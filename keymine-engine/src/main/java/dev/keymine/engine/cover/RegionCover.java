@@ -40,8 +40,13 @@ final class RegionCover {
   /** The size of the first part, or -1 before it is reduced. */
   private volatile long compactedSize = -1;
 
-  RegionCover(PairRegion region, PackedSets coverSets, CoverCompactor compactor, long maxSetCount, Compute compute) {
- parts = new ArrayList<>(List.of(coverSets));
+  RegionCover(
+      PairRegion region,
+      PackedSets coverSets,
+      CoverCompactor compactor,
+      long maxSetCount,
+      Compute compute) {
+    parts = new ArrayList<>(List.of(coverSets));
     this.region = region;
     this.compactor = compactor;
     this.maxSetCount = maxSetCount;
@@ -54,8 +59,6 @@ final class RegionCover {
         && columns.containsAll(part.path().union(part.allowed()))
         && region.rhs().containsAll(part.rhs());
   }
-
-  
 
   void addSets(PackedSets sets) {
     if (!isAbandoned()) {

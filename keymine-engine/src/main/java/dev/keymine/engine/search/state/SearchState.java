@@ -75,9 +75,9 @@ public final class SearchState {
   public volatile OpenCandidates openCandidates = OpenCandidates.NONE;
 
   /** The latest runs of the cover that fitted the memory, with room for any list. */
- private volatile List<NegativeCover.Run> fittingRuns = List.of();
+  private volatile List<NegativeCover.Run> fittingRuns = List.of();
 
- private volatile Supplier<OpenPivots> openPivots = () -> OpenPivots.NONE;
+  private volatile Supplier<OpenPivots> openPivots = () -> OpenPivots.NONE;
 
   private final ClusterSession session;
   private final boolean reduced;
@@ -253,7 +253,12 @@ public final class SearchState {
 
   /** Thread-safe. */
   public void addAgreeSets(long[][] agreeSets) {
-    extendCover(agreeSets[0].length, () -> { cover.addAll(agreeSets, session.compute); reader.recordAddedSets(() -> PackedSets.packSets(agreeSets, session.compute)); });
+    extendCover(
+        agreeSets[0].length,
+        () -> {
+          cover.addAll(agreeSets, session.compute);
+          reader.recordAddedSets(() -> PackedSets.packSets(agreeSets, session.compute));
+        });
   }
 
   /** Adds the sets of {@code parts}, each of which has no redundant sets. Thread-safe. */
@@ -265,7 +270,12 @@ public final class SearchState {
   /** {@code compacted} is whether {@code all} has no redundant sets. Thread-safe. */
   public void addPackedSets(PackedSets all, boolean compacted) {
     if (all.countSets() > maxListSize / 4) {
-      extendCover(all.countSets(), () -> { cover.addPacked(all, compacted); reader.recordAddedSets(() -> all); });
+      extendCover(
+          all.countSets(),
+          () -> {
+            cover.addPacked(all, compacted);
+            reader.recordAddedSets(() -> all);
+          });
       return;
     }
     long[][] sets = all.unpackSets(session.compute);
@@ -279,7 +289,9 @@ public final class SearchState {
         session.statistics.measureTime(
             "cover_microseconds",
             () -> {
-              addSets.run(); return maintainRuns(); });
+              addSets.run();
+              return maintainRuns();
+            });
     addedSetCount.addAndGet(setCount);
     if (!fits) {
       compactCover();
@@ -302,15 +314,20 @@ public final class SearchState {
     return fits;
   }
 
-  /** * A packed cover also needs the memory to unpack a selection, and to be enumerated. It may be
+  /**
+   * * A packed cover also needs the memory to unpack a selection, and to be enumerated. It may be
    * spilled.
    */
   private boolean fitsMemory() {
-    return canUnpackCover() || (fitsPacked() && ResultBuilder.fitsPool(cover, session.engineConfig.memoryBytes())
+    return canUnpackCover()
+        || (fitsPacked()
+            && ResultBuilder.fitsPool(cover, session.engineConfig.memoryBytes())
             && budget.fitCover(cover));
   }
 
-  private boolean fitsPacked() { return countUnpackedCapacity() >= reader.getMaxSelectionCount(); }
+  private boolean fitsPacked() {
+    return countUnpackedCapacity() >= reader.getMaxSelectionCount();
+  }
 
   /** Removes nearly all redundant sets from the cover. Thread-safe. */
   public void compactCover() {

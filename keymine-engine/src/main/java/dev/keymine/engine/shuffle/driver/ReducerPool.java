@@ -1,6 +1,5 @@
 package dev.keymine.engine.shuffle.driver;
 
-import java.util.concurrent.TimeUnit;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.WorkerCapacity;
@@ -13,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Hands the tasks of a job's concurrent stages to its workers, the urgent and then the oldest stage
@@ -46,8 +46,9 @@ final class ReducerPool {
   @GuardedBy("this")
   private double openShare;
 
- /** When the running tasks were last searched for overdue ones. */
- @GuardedBy("this") private long backupNanos = System.nanoTime();
+  /** When the running tasks were last searched for overdue ones. */
+  @GuardedBy("this")
+  private long backupNanos = System.nanoTime();
 
   /** Waits until the holders can keep outputs that take {@code share} of their memory for those. */
   synchronized void admitStage(double share, boolean isUrgent) {

@@ -46,7 +46,7 @@ public final class RegionScheduler {
     /**
      * Returns what is left besides the cells of {@code progress}. The pass has {@code pivotCount}.
      */
-    @Nullable RegionSplit searchTask(TaskProgress progress, int pivotCount);
+    List<RegionSplit> searchTask(TaskProgress progress, int pivotCount);
   }
 
   /** Is called by several threads. */
@@ -239,14 +239,11 @@ public final class RegionScheduler {
     return new Assignment(pivot, progress, pivotCount);
   }
 
-  private synchronized void finishAssignment(
-      Assignment assignment, @Nullable RegionSplit heavyRows) {
+  private synchronized void finishAssignment(Assignment assignment, List<RegionSplit> splits) {
     Pivot pivot = assignment.pivot;
     pivot.runningTasks.remove(assignment.progress);
     pivot.waitingTasks.addAll(assignment.progress.listCells());
-    if (heavyRows != null) {
-      pivot.splits.addLast(heavyRows);
-    }
+    pivot.splits.addAll(splits);
     finishedTaskCount.incrementAndGet();
     publishPivots();
     notifyAll();

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Completes the negative cover for regions of the lattice, on whole rows. */
 public final class RegionSearch {
@@ -100,10 +99,12 @@ public final class RegionSearch {
   /** Searches {@code task}, and returns the cells or branches that it leaves. */
   private List<RegionTask> advanceTask(RegionTask task, int pivotCount) {
     TaskProgress progress = new TaskProgress(task, _ -> {});
-    RegionSplit split = searchTask(progress, pivotCount);
+    List<RegionSplit> splits = searchTask(progress, pivotCount);
     List<RegionTask> tasks = new ArrayList<>(progress.listCells());
-    while (split != null && split.countTasks() > 0) {
-      tasks.add(split.takeTask());
+    for (RegionSplit split : splits) {
+      while (split.countTasks() > 0) {
+        tasks.add(split.takeTask());
+      }
     }
     return tasks;
   }
@@ -143,7 +144,7 @@ public final class RegionSearch {
                   rounds.searchRows(rows);
                 }
                 collector.flushSets();
-                return null;
+                return List.of();
               };
           finished.set(
               new RegionScheduler(state, root.get(), /* encodingId= */ "", search, listener)
@@ -152,13 +153,13 @@ public final class RegionSearch {
     return finished.get();
   }
 
-  private @Nullable RegionSplit searchTask(TaskProgress progress, int pivotCount) {
+  private List<RegionSplit> searchTask(TaskProgress progress, int pivotCount) {
     double rowLimit = wide.computeRowLimit(progress.task.route(), pivotCount);
     if (progress.task.isCell()) {
-      return cells.searchCell(progress.task, rowLimit);
+      return cells.searchCells(progress, rowLimit);
     }
     wide.searchLightValues(progress, rowLimit);
-    return null;
+    return List.of();
   }
 
   private int countCellSlots() {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,11 @@ final class RegionTaskShuffler {
 
   /** The largest task may have this share of what a worker receives for all pivots. */
   private static final double MAX_RECEIVED_SHARE = 0.5;
+
+  private static final int MAX_CELLS_PER_SCAN = 128;
+
+  /** The driver's memory for a holder's examples of a cell, with room for many scans at once. */
+  private static final int EXAMPLE_BYTES_PER_COLUMN = 2048;
 
   /** A group of up to this many rows takes a few seconds. */
   private static final double MAX_SHORT_GROUP_SIZE = 1 << 20;
@@ -175,7 +181,12 @@ final class RegionTaskShuffler {
             /* locateSplits= */ null,
             ShufflePlan.Scheduling.SLOW_START);
     List<RegionTask> cells =
-        Arrays.stream(heavyKeys).mapToObj(value -> task.selectCell(valueKey, value)).toList();
+        Arrays.stream(heavyKeys)
+            .boxed()
+            .gather(Gatherers.windowFixed(countCellsPerScan()))
+            .map(keys ->
+                task.selectCells(valueKey, keys.stream().mapToLong(Long::longValue).toArray()))
+            .toList();
     // In advance, so that a pass at its work limit starts no further pivot meanwhile.
     double rowCount = Arrays.stream(bucketBytes).sum() / layout.getPlannedBytes();
     state.addWork((long) (RegionSearch.WORK_PER_SHUFFLED_ROW * rowCount));
@@ -224,6 +235,14 @@ final class RegionTaskShuffler {
   int[] listOpenColumns(RegionTask task) {
     ColumnSet rhs = task.region().rhs().intersect(state.space.getRepeatingColumns());
     return streams.getColumnIndexes(task.route().union(task.region().allowed()).union(rhs));
+  }
+
+  private int countCellsPerScan() {
+    long cellBytes =
+        (long) EXAMPLE_BYTES_PER_COLUMN
+            * state.universe.size()
+            * session.placement.getSplitsByWorker().size();
+    return Math.clamp(session.engineConfig.memoryBytes() / cellBytes, 1, MAX_CELLS_PER_SCAN);
   }
 
   private TuplePlan planTuples(RegionTask task, int blockCount, TuplePlan.Partners partners) {

@@ -29,6 +29,11 @@ final class TaskProgress {
     return remainder;
   }
 
+  /** Until the task has ended, its remainder must still have {@code leftCells}. */
+  void setCells(List<RegionTask> leftCells) {
+    cells = leftCells;
+  }
+
   /** Returns the cells that are left when the task has ended. */
   List<RegionTask> listCells() {
     return cells;

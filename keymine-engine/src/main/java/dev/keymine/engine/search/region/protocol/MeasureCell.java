@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Asks a holder for the number of its rows that pass {@code scope}, and for <em>examples</em>: two
- * or more of those rows, if it has as many, that vary in every column in which all of them do.
+ * Asks a holder, for each key value of the last filter of {@code scope}, for the number of its rows
+ * that pass, and for <em>examples</em>: two or more of those rows, if it has as many, that vary in
+ * every column in which all of them do.
  *
  * @param columnIndexes table indexes
  */
@@ -22,8 +23,10 @@ public record MeasureCell(
     implements Request<MeasureCell.Reply> {
 
   /** Each of {@code examples} has the codes of another row in the requested columns. */
-  public record Reply(List<long[]> examples, long selectedRowCount, long rowCount)
-      implements ScanReceipt {}
+  public record Cell(List<long[]> examples, long rowCount) {}
+
+  /** {@code cells} are in the order of the sorted key values. */
+  public record Reply(List<Cell> cells, long rowCount) implements ScanReceipt {}
 
   /** Adds {@code row} if {@code examples} need it. No row may be offered twice. */
   public static void offerExample(List<long[]> examples, long[] row) {

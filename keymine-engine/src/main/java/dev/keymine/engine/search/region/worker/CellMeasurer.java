@@ -8,20 +8,25 @@ import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.rpc.RequestRouter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Answers {@link MeasureCell} on a holder. It keeps no state. */
 public record CellMeasurer(WorkerContext context, ShuffleOperators shuffles) {
   public void registerHandlers(RequestRouter router) {
-    router.register(MeasureCell.class, this::measureCell);
+    router.register(MeasureCell.class, this::measureCells);
   }
 
-  private MeasureCell.Reply measureCell(MeasureCell request) {
+  private MeasureCell.Reply measureCells(MeasureCell request) {
     List<Chunk> chunks =
         shuffles.listChunks(request.tag(), request.encodingId(), request.shardIndexes());
-    List<long[]> examples = new CopyOnWriteArrayList<>();
-    LongAdder selectedRowCount = new LongAdder();
+    long[] cellKeys = Objects.requireNonNull(request.scope().getLast().sortedKeys());
+    List<List<long[]>> examplesByCell =
+        Stream.<List<long[]>>generate(CopyOnWriteArrayList::new).limit(cellKeys.length).toList();
+    AtomicLongArray rowCounts = new AtomicLongArray(cellKeys.length);
     context
         .getCompute(request.tag())
         .runAll(
@@ -30,33 +35,65 @@ public record CellMeasurer(WorkerContext context, ShuffleOperators shuffles) {
               RowSelection rows = new RowSelection(List.of(chunks.get(i)));
               rows.selectAll(chunks.get(i));
               request.scope().forEach(rows::apply);
-              selectedRowCount.add(rows.getRowCount());
-              long[][] candidates = readCandidates(rows, request.columnIndexes(), examples);
-              synchronized (examples) {
-                Arrays.stream(candidates).forEach(row -> MeasureCell.offerExample(examples, row));
+              int[] cellByRow = listCells(rows, cellKeys);
+              int[] counts =
+                  flagCandidates(rows, cellByRow, request.columnIndexes(), examplesByCell);
+              for (int cell = 0; cell < counts.length; cell++) {
+                rowCounts.addAndGet(cell, counts[cell]);
               }
+              rows.removeDropped();
+              offerRows(rows, listCells(rows, cellKeys), request.columnIndexes(), examplesByCell);
             });
     return new MeasureCell.Reply(
-        List.copyOf(examples), selectedRowCount.sum(), Chunk.countRows(chunks));
+        IntStream.range(0, cellKeys.length)
+            .mapToObj(cell ->
+                new MeasureCell.Cell(List.copyOf(examplesByCell.get(cell)), rowCounts.get(cell)))
+            .toList(),
+        Chunk.countRows(chunks));
   }
 
-  /** Returns examples of {@code rows} for the columns in which {@code examples} do not vary yet. */
-  private static long[][] readCandidates(
-      RowSelection rows, int[] columnIndexes, List<long[]> examples) {
-    int rowCount = rows.getRowCount();
+  private static int[] listCells(RowSelection rows, long[] cellKeys) {
+    int[] cellByRow = new int[rows.getRowCount()];
+    Arrays.setAll(cellByRow, row -> Arrays.binarySearch(cellKeys, rows.getKeys()[row]));
+    return cellByRow;
+  }
+
+  /**
+   * Flags all rows as dropped but each cell's first two, and those that differ from its first in a
+   * column in which its examples do not vary yet. Returns the row count of each cell.
+   */
+  private static int[] flagCandidates(
+      RowSelection rows, int[] cellByRow, int[] columnIndexes, List<List<long[]>> examplesByCell) {
     boolean[] dropped = rows.getDropped();
-    Arrays.fill(dropped, Math.min(2, rowCount), rowCount, true);
-    for (int field = 0; field < columnIndexes.length && rowCount > 2; field++) {
-      if (MeasureCell.isConstant(examples, field)) {
-        long[] codes = rows.readColumn(columnIndexes[field]);
-        int row = 1;
-        while (row < rowCount && codes[row] == codes[0]) {
-          row++;
+    int[] counts = new int[examplesByCell.size()];
+    int[] firstRows = new int[counts.length];
+    for (int row = 0; row < cellByRow.length; row++) {
+      int cell = cellByRow[row];
+      firstRows[cell] = counts[cell] == 0 ? row : firstRows[cell];
+      dropped[row] = ++counts[cell] > 2;
+    }
+    boolean[] isOpen = new boolean[counts.length];
+    for (int field = 0; field < columnIndexes.length; field++) {
+      int openCount = 0;
+      for (int cell = 0; cell < counts.length; cell++) {
+        isOpen[cell] = counts[cell] > 2 && MeasureCell.isConstant(examplesByCell.get(cell), field);
+        openCount += isOpen[cell] ? 1 : 0;
+      }
+      long[] codes = openCount == 0 ? new long[0] : rows.readColumn(columnIndexes[field]);
+      for (int row = 0; openCount > 0 && row < cellByRow.length; row++) {
+        int cell = cellByRow[row];
+        if (isOpen[cell] && codes[row] != codes[firstRows[cell]]) {
+          dropped[row] = false;
+          isOpen[cell] = false;
+          openCount--;
         }
-        dropped[row % rowCount] = false;
       }
     }
-    rows.removeDropped();
+    return counts;
+  }
+
+  private static void offerRows(
+      RowSelection rows, int[] cellByRow, int[] columnIndexes, List<List<long[]>> examplesByCell) {
     long[][] candidates = new long[rows.getRowCount()][columnIndexes.length];
     for (int field = 0; field < columnIndexes.length && candidates.length > 0; field++) {
       long[] codes = rows.readColumn(columnIndexes[field]);
@@ -64,6 +101,10 @@ public record CellMeasurer(WorkerContext context, ShuffleOperators shuffles) {
         candidates[row][field] = codes[row];
       }
     }
-    return candidates;
+    synchronized (examplesByCell) {
+      for (int row = 0; row < candidates.length; row++) {
+        MeasureCell.offerExample(examplesByCell.get(cellByRow[row]), candidates[row]);
+      }
+    }
   }
 }
