@@ -1,5 +1,10 @@
 package dev.keymine.testing;
 
+import java.util.stream.Stream;
+import java.nio.file.FileSystems;
+import java.nio.file.FileSystem;
+import java.io.IOException;
+import java.io.File;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.keymine.common.Futures;
@@ -34,7 +39,35 @@ final class SeedRunner {
     void check(int seed, Path directory) throws Exception;
   }
 
+  static { loadProductClasses(); }
+
   private SeedRunner() {}
+
+  /**
+   * A virtual thread keeps its carrier while it waits for a class. If all carriers do, and the
+   * loading thread needs a monitor for which another virtual thread is next, JDK 25 deadlocks. A
+   * node has these classes in its AOT cache. See journal/bug-h51-class-loading-deadlock.md.
+   */
+  private static void loadProductClasses() {
+    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+      Path root = Path.of(entry);
+      try (FileSystem jar = entry.contains("keymine-") && entry.endsWith(".jar") ? FileSystems.newFileSystem(root) : null) {
+        Path base = jar == null ? root : jar.getPath("/");
+        if (Files.isDirectory(base)) {
+          try (Stream<Path> files = Files.walk(base)) {
+            for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
+              String name = base.relativize(file).toString().replace('/', '.').replaceFirst("\\.class$", "");
+              if (name.matches("dev\\.keymine\\.(common|lattice|kernel|storage|rpc|engine)\\..*") && !name.contains("Vector")) {
+                Class.forName(name, /* initialize= */ false, SeedRunner.class.getClassLoader());
+              }
+            }
+          }
+        }
+      } catch (IOException | ClassNotFoundException e) {
+        throw new IllegalStateException("Cannot load the classes of " + entry, e);
+      }
+    }
+  }
 
   /** Returns whether the seeds are the default ones, whose coverage a test may assert. */
   static boolean usesDefaultSeeds() {
