@@ -42,10 +42,13 @@ public final class Shuffler {
   /** One region of a table that fits a single worker keeps about this many threads busy. */
   private static final int THREADS_PER_SHUFFLE = 4;
 
-  /** A slice of one of 200 holders then has 240 KB, and a task takes about a second. */
+  /** A task then takes about a second. */
   private static final double TASK_BYTES_PER_THREAD = 12 << 20;
 
-  /** The most record bytes of one task, so that its largest group fits one array. */
+  /** A task is larger if its slices would be smaller than this, before they are compressed. */
+ private static final double SLICE_BYTES = 512 << 10;
+
+ /** The most record bytes of one task, so that its largest group fits one array. */
   private static final double MAX_CAPACITY_BYTES = 4e9;
 
   /** A copy of the rows pays for a shuffle with this share of their bits, and of their number. */
@@ -301,7 +304,7 @@ public final class Shuffler {
     return Math.min(
         Math.min(
             (double) session.config.maxWaveBytes(), Reducer.computeMaxTaskBytes(memoryBytes) / 1.5),
-        TASK_BYTES_PER_THREAD * session.workers.getMaxThreadCount());
+        Math.max(TASK_BYTES_PER_THREAD * session.workers.getMaxThreadCount(), SLICE_BYTES * session.placement.getSplitsByWorker().size()));
   }
 
   /** Saves a checkpoint if one is due. */
