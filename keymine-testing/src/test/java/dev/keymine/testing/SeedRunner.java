@@ -50,21 +50,15 @@ final class SeedRunner {
    */
   private static void loadProductClasses() {
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-      Path root = Path.of(entry);
-      try (FileSystem jar = entry.contains("keymine-") && entry.endsWith(".jar") ? FileSystems.newFileSystem(root) : null) {
-        Path base = jar == null ? root : jar.getPath("/");
-        if (Files.isDirectory(base)) {
-          try (Stream<Path> files = Files.walk(base)) {
-            for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
-              String name = base.relativize(file).toString().replace('/', '.').replaceFirst("\\.class$", "");
-              if (name.matches("dev\\.keymine\\.(common|lattice|kernel|storage|rpc|engine)\\..*") && !name.contains("Vector")) {
-                Class.forName(name, /* initialize= */ false, SeedRunner.class.getClassLoader());
-              }
-            }
+      if (entry.matches(".*/keymine-(common|lattice|storage|rpc|engine)/target/classes")) {
+        try (Stream<Path> files = Files.walk(Path.of(entry))) {
+          for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
+            String name = Path.of(entry).relativize(file).toString().replace('/', '.');
+            Class.forName(name.substring(0, name.lastIndexOf('.')), /* initialize= */ false, SeedRunner.class.getClassLoader());
           }
+        } catch (IOException | ClassNotFoundException e) {
+          throw new IllegalStateException("Cannot load the classes of " + entry, e);
         }
-      } catch (IOException | ClassNotFoundException e) {
-        throw new IllegalStateException("Cannot load the classes of " + entry, e);
       }
     }
   }
