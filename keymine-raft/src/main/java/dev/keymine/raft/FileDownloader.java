@@ -3,6 +3,7 @@ package dev.keymine.raft;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.common.ReadAhead;
 import dev.keymine.raft.disk.LocalFiles;
 import dev.keymine.raft.model.FileContent;
 import dev.keymine.raft.model.FileReference;
@@ -15,10 +16,8 @@ import dev.keymine.rpc.ByteSlice;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -194,16 +193,14 @@ final class FileDownloader {
   private void copyChunks(
       FileReference file, String sourceId, OutputStream output, Duration timeout)
       throws IOException {
-    Deque<CompletableFuture<FileChunk>> requests = new ArrayDeque<>();
-    long offset = 0;
-    while (offset < file.sizeBytes() || !requests.isEmpty()) {
-      if (offset < file.sizeBytes() && requests.size() < CHUNKS_IN_FLIGHT) {
-        requests.addLast(peers.send(sourceId, new ReadFileChunk(file, offset)));
-        offset += LocalFiles.CHUNK_BYTES;
-      } else {
-        ByteSlice chunk = awaitReply(requests.removeFirst(), timeout).content();
-        output.write(chunk.data(), chunk.offset(), chunk.length());
-      }
+    ReadAhead<FileChunk> chunks =
+        new ReadAhead<>(
+            Math.ceilDiv(file.sizeBytes(), LocalFiles.CHUNK_BYTES),
+            CHUNKS_IN_FLIGHT,
+            index -> peers.send(sourceId, new ReadFileChunk(file, index * LocalFiles.CHUNK_BYTES)));
+    while (chunks.hasNext()) {
+      ByteSlice chunk = awaitReply(chunks.takeNext(), timeout).content();
+      output.write(chunk.data(), chunk.offset(), chunk.length());
     }
   }
 

@@ -1,13 +1,10 @@
 package dev.keymine.testing;
 
-import java.util.stream.Stream;
-import java.nio.file.FileSystems;
-import java.nio.file.FileSystem;
-import java.io.IOException;
-import java.io.File;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.keymine.common.Futures;
+import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Runs a property for many seeds in parallel. {@code -Dkeymine.firstSeed} and {@code
@@ -39,7 +37,9 @@ final class SeedRunner {
     void check(int seed, Path directory) throws Exception;
   }
 
-  static { loadProductClasses(); }
+  static {
+    loadProductClasses();
+  }
 
   private SeedRunner() {}
 
@@ -54,7 +54,10 @@ final class SeedRunner {
         try (Stream<Path> files = Files.walk(Path.of(entry))) {
           for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
             String name = Path.of(entry).relativize(file).toString().replace('/', '.');
-            Class.forName(name.substring(0, name.lastIndexOf('.')), /* initialize= */ false, SeedRunner.class.getClassLoader());
+            Class.forName(
+                name.substring(0, name.lastIndexOf('.')),
+                /* initialize= */ false,
+                SeedRunner.class.getClassLoader());
           }
         } catch (IOException | ClassNotFoundException e) {
           throw new IllegalStateException("Cannot load the classes of " + entry, e);

@@ -7,7 +7,9 @@ import dev.keymine.api.RuleTask;
 import dev.keymine.api.snapshot.Upload;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Failure;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.common.ReadAhead;
 import dev.keymine.common.Version;
 import dev.keymine.engine.cluster.FailureClassifier;
 import dev.keymine.engine.job.JobSpecification;
@@ -45,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's handlers of the requests that register workers and that drivers send. */
 public final class WorkerRequests {
+  /** With one, the leader fetched 60 MB/s from a driver. */
+  private static final int CHUNKS_IN_FLIGHT = 4;
+
   /** The message of a failure is stored with its job, and may quote the input. */
   private static final int MAX_MESSAGE_LENGTH = 4_000;
 
@@ -203,11 +208,16 @@ public final class WorkerRequests {
         request.version(),
         output -> {
           output.write(request.firstChunk());
-          for (int i = 1; i < request.chunkCount(); i++) {
-            output.write(
-                transport
-                    .call(workerId, new ReadResultChunk(driver, request.deliveryIndex(), i))
-                    .data());
+          ReadAhead<ReadResultChunk.Reply> chunks =
+              new ReadAhead<>(
+                  request.chunkCount() - 1,
+                  CHUNKS_IN_FLIGHT,
+                  index ->
+                      transport.send(
+                          workerId,
+                          new ReadResultChunk(driver, request.deliveryIndex(), (int) index + 1)));
+          while (chunks.hasNext()) {
+            output.write(Futures.await(chunks.takeNext()).data());
           }
         });
     return Acknowledgement.INSTANCE;

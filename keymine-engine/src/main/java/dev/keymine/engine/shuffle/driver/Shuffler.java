@@ -46,9 +46,9 @@ public final class Shuffler {
   private static final double TASK_BYTES_PER_THREAD = 12 << 20;
 
   /** A task is larger if its slices would be smaller than this, before they are compressed. */
- private static final double SLICE_BYTES = 512 << 10;
+  private static final double SLICE_BYTES = 512 << 10;
 
- /** The most record bytes of one task, so that its largest group fits one array. */
+  /** The most record bytes of one task, so that its largest group fits one array. */
   private static final double MAX_CAPACITY_BYTES = 4e9;
 
   /** A copy of the rows pays for a shuffle with this share of their bits, and of their number. */
@@ -304,7 +304,9 @@ public final class Shuffler {
     return Math.min(
         Math.min(
             (double) session.config.maxWaveBytes(), Reducer.computeMaxTaskBytes(memoryBytes) / 1.5),
-        Math.max(TASK_BYTES_PER_THREAD * session.workers.getMaxThreadCount(), SLICE_BYTES * session.placement.getSplitsByWorker().size()));
+        Math.max(
+            TASK_BYTES_PER_THREAD * session.workers.getMaxThreadCount(),
+            SLICE_BYTES * session.placement.getSplitsByWorker().size()));
   }
 
   /** Saves a checkpoint if one is due. */
