@@ -11,6 +11,9 @@ public final class SetSelection {
   /** The number of columns on which {@link #intersectSupersets} tests a whole block. */
   static final int FILTER_COLUMN_COUNT = 12;
 
+  /** A block whose selected sets have this many words is tested by column, and not by set. */
+  private static final int MIN_SLICED_WORD_COUNT = 32;
+
   private static final SetMatrix EMPTY_MATRIX =
       new SetMatrix(new long[1][0], new SequentialCompute());
 
@@ -185,19 +188,37 @@ public final class SetSelection {
   public int pruneRefuting(long[] allowed, long[] rhs) {
     int count = 0;
     for (int i = 0; i < length; i += 2) {
+      int block = (int) blocks[i];
+      long selected = blocks[i + 1];
+      boolean sliced = Long.bitCount(selected) * rhs.length >= MIN_SLICED_WORD_COUNT;
       long kept = 0;
-      for (long rest = blocks[i + 1]; rest != 0; rest &= rest - 1) {
-        int index = (int) blocks[i] * Long.SIZE + Long.numberOfTrailingZeros(rest);
+      for (long rest = sliced ? retainSupersets(block, selected, allowed) : selected;
+          rest != 0;
+          rest &= rest - 1) {
+        int index = block * Long.SIZE + Long.numberOfTrailingZeros(rest);
         if (SetList.countMissing(matrix.sets, index, allowed) == 0
             && !SetList.retainMembers(matrix.sets, index, rhs)) {
           return 0;
         }
         kept |= (long) (-SetList.countMissing(matrix.sets, index, rhs) >>> 31) << index;
       }
-      blocks[i + 1] = kept;
-      count += Long.bitCount(kept);
+      blocks[i + 1] = sliced ? selected & ~retainSupersets(block, selected, rhs) : kept;
+      count += Long.bitCount(blocks[i + 1]);
     }
     return count;
+  }
+
+  /** Returns those {@code selected} sets of {@code block} that contain all {@code columns}. */
+  private long retainSupersets(int block, long selected, long[] columns) {
+    long supersets = selected;
+    // The highest columns are in the fewest sets.
+    for (int w = columns.length - 1; w >= 0; w--) {
+      for (long rest = Long.reverse(columns[w]); rest != 0 && supersets != 0; rest &= rest - 1) {
+        int column = w * Long.SIZE + Long.SIZE - 1 - Long.numberOfTrailingZeros(rest);
+        supersets &= matrix.setsByBit[column * matrix.blockCount + block];
+      }
+    }
+    return supersets;
   }
 
   /**

@@ -176,7 +176,8 @@ class EnginePropertyTest {
                   : RandomTable.createNarrow(random, 200);
           SearchConfig config =
               SearchConfig.builder()
-                  .setWitnessPlanningWorkLimit(EngineScenario.chooseElement(random, 0L, 32L, 256L))
+                  .setWitnessPlanningWorkLimit(
+                      EngineScenario.chooseElement(random, 0L, 32L, 256L) << 10)
                   .setSampleRowCount(EngineScenario.chooseElement(random, 1, 4, 16))
                   .setMaxConflictCount(EngineScenario.chooseElement(random, 1, 4, 1024))
                   .setMaxWaveBytes(EngineScenario.chooseElement(random, 256L, 1L << 30))

@@ -56,27 +56,10 @@ class TableShapesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void enumeratesOnlyTheItemsOfOneHotVariables(int workerCount) throws IOException {
-    RandomTable table =
-        createTable(
-            ROW_COUNT,
-            _ -> {
-              int[] levels = random.ints(4, 0, 10).toArray();
-              return createRow(40, c -> levels[c / 10] == c % 10 ? "1" : "0");
-            });
-    List<String> expected = new ArrayList<>();
-    for (int column = 0; column < 40; column++) {
-      int rhs = column;
-      expected.add(
-          IntStream.range(rhs / 10 * 10, rhs / 10 * 10 + 10)
-              .filter(c -> c != rhs)
-              .mapToObj(Integer::toString)
-              .collect(Collectors.joining(",", "FD ", "->" + rhs)));
-    }
-
-    JobOutcome outcome = runJob(table, workerCount, /* nullsDistinct= */ false);
+    JobOutcome outcome = runJob(createOneHotTable(4, 10), workerCount, /* nullsDistinct= */ false);
 
     assertThat(EngineScenario.listItems(outcome.result()))
-        .containsExactlyInAnyOrderElementsOf(expected);
+        .containsExactlyInAnyOrderElementsOf(listOneHotItems(4, 10));
     assertThat(getCount(outcome, "enumerated_candidates")).isLessThan(200);
     assertThat(getCount(outcome, "witness_queries")).isLessThan(400);
   }
@@ -180,25 +163,76 @@ class TableShapesTest {
     RandomTable table = createRareFieldTable();
     List<String> expected =
         EngineScenario.listItems(runJob(table, 1, /* nullsDistinct= */ false).result());
+
+    JobOutcome outcome = runStallingJob(table);
+
+    assertThat(getCount(outcome, "witness_resumptions")).isPositive();
+    assertThat(EngineScenario.listItems(outcome.result())).isEqualTo(expected);
+  }
+
+  @Test
+  void finishesWithSingleChecksOnceTheResumedWitnessesHaveEnded() throws IOException {
+    RandomTable table = createOneHotTable(3, 20);
+
+    JobOutcome outcome = runStallingJob(table);
+
+    assertThat(getCount(outcome, "finishing_resumptions")).isOne();
+    assertThat(EngineScenario.listItems(outcome.result()))
+        .containsExactlyInAnyOrderElementsOf(listOneHotItems(3, 20));
+  }
+
+  @Test
+  void boundsTheWitnessSearchOfNearKeysWithALargeMaxLhs() throws IOException {
+    IntFunction<String> createValue =
+        c -> "" + (c < 4 ? random.nextInt(400_000) : random.nextInt(50) / 49);
+    RandomTable table = createTable(ROW_COUNT, _ -> createRow(84, createValue));
+
+    JobOutcome outcome = runJob(table, 1, /* nullsDistinct= */ false, /* maxLhs= */ 6);
+
+    assertThat(outcome.result().checkedLevel()).isEqualTo(6);
+    assertThat(getCount(outcome, "capped_rounds")).isPositive();
+  }
+
+  private RandomTable createOneHotTable(int variableCount, int levelCount) {
+    return createTable(
+        ROW_COUNT,
+        _ -> {
+          int[] levels = random.ints(variableCount, 0, levelCount).toArray();
+          return createRow(
+              variableCount * levelCount,
+              c -> levels[c / levelCount] == c % levelCount ? "1" : "0");
+        });
+  }
+
+  /** The other columns of its variable determine each column. */
+  private static List<String> listOneHotItems(int variableCount, int levelCount) {
+    return IntStream.range(0, variableCount * levelCount)
+        .mapToObj(rhs ->
+            IntStream.range(0, levelCount)
+                .map(level -> rhs / levelCount * levelCount + level)
+                .filter(column -> column != rhs)
+                .mapToObj(Integer::toString)
+                .collect(Collectors.joining(",", "FD ", "->" + rhs)))
+        .toList();
+  }
+
+  /** The witnesses are suspended after their pilot, and each reading of the clock adds a minute. */
+  private JobOutcome runStallingJob(RandomTable table) throws IOException {
     AtomicLong clockNanos = new AtomicLong();
     SearchConfig fastClock =
         SearchConfig.builder()
+            .setMaxInitialWitnessRoundCount(0)
             .setNanoClock(() -> clockNanos.addAndGet(Duration.ofMinutes(1).toNanos()))
             .build();
     Path directory = Files.createDirectory(root.resolve("stalled"));
     EngineScenario scenario = new EngineScenario(1, 1, 0, Long.SIZE, false, fastClock);
 
     try (LocalEngine engine = scenario.startEngine(directory)) {
-      JobOutcome outcome =
-          engine.runJob(
-              scenario.createSnapshot(engine, table, directory, random),
-              new JobOptions(
-                  -1, 0, List.of(), List.of(), false, false, JobOptions.Priority.NORMAL, 0),
-              _ -> {},
-              fastClock);
-
-      assertThat(getCount(outcome, "witness_resumptions")).isPositive();
-      assertThat(EngineScenario.listItems(outcome.result())).isEqualTo(expected);
+      return engine.runJob(
+          scenario.createSnapshot(engine, table, directory, random),
+          new JobOptions(-1, 0, List.of(), List.of(), false, false, JobOptions.Priority.NORMAL, 0),
+          _ -> {},
+          fastClock);
     }
   }
 

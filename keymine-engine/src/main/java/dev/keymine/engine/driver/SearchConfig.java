@@ -12,8 +12,10 @@ import java.util.function.LongSupplier;
  * @param maxBatchSize the most candidates that are enumerated at once
  * @param maxRegionItemCount the most items of the result that a worker enumerates at once
  * @param witnessBudget the number of new agree sets at which a round of the search stops
+ * @param maxInitialWitnessRoundCount the rounds after which the maximal witnesses are suspended,
+ *     whatever their budget
  * @param witnessPlanningWorkLimit the words of agree sets that a reducer's plans may scan for the
- *     optional witnesses of one check of level 0 or 1
+ *     optional witnesses of one check, for each 2^22 rows of the table
  * @param maxWaveBytes the most record bytes of a wave, or of a task of several ranges
  * @param minHeavyRowCount a value with fewer rows is never heavy
  * @param minNearRuleRowCount a smaller table leaves its nearly true rules to the pivots
@@ -43,6 +45,7 @@ public record SearchConfig(
     int maxBatchSize,
     long maxRegionItemCount,
     int witnessBudget,
+    int maxInitialWitnessRoundCount,
     long witnessPlanningWorkLimit,
     long maxWaveBytes,
     long minHeavyRowCount,
@@ -110,6 +113,7 @@ public record SearchConfig(
     private int maxBatchSize = 1 << 22;
     private long maxRegionItemCount = Long.MAX_VALUE;
     private int witnessBudget = 1 << 26;
+    private int maxInitialWitnessRoundCount = Integer.MAX_VALUE;
     private long witnessPlanningWorkLimit = 1L << 30;
 
     private long maxWaveBytes = 1L << 30;
@@ -157,6 +161,11 @@ public record SearchConfig(
 
     public Builder setWitnessBudget(int witnessBudget) {
       this.witnessBudget = witnessBudget;
+      return this;
+    }
+
+    public Builder setMaxInitialWitnessRoundCount(int maxInitialWitnessRoundCount) {
+      this.maxInitialWitnessRoundCount = maxInitialWitnessRoundCount;
       return this;
     }
 
@@ -267,6 +276,7 @@ public record SearchConfig(
           maxBatchSize,
           maxRegionItemCount,
           witnessBudget,
+          maxInitialWitnessRoundCount,
           witnessPlanningWorkLimit,
           maxWaveBytes,
           minHeavyRowCount,

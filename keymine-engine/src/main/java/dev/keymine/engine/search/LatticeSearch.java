@@ -288,7 +288,6 @@ final class LatticeSearch implements AutoCloseable {
     stallGuard = null;
     if (searchState.finished.equals(FinishedRegions.LEVEL_ONE) && targetLevel > 1) {
       session.statistics.startStep("Single checks", "a few checks may imply the whole result");
-      BooleanSupplier isOverdue = () -> timeout != null && timeout.isUnderReview();
       BasisSearch basis =
           new BasisSearch(
               session,
@@ -296,9 +295,10 @@ final class LatticeSearch implements AutoCloseable {
               session.stages,
               searchState,
               regions.getFingerprintValidator(),
-              costs);
-      stallGuard = new StallGuard(nanoClock, costs, basis, isOverdue);
-      if (!steps.hasTriedSingleChecks() && basis.searchLattice(targetLevel, isOverdue)) {
+              costs,
+              () -> timeout != null && timeout.isUnderReview());
+      stallGuard = new StallGuard(nanoClock, costs, basis);
+      if (!steps.hasTriedSingleChecks() && basis.searchLattice()) {
         searchState.finished = searchState.finished.addLevel(targetLevel);
       }
       recordSteps(steps.withSingleChecks(true));

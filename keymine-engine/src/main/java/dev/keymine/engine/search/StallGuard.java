@@ -3,7 +3,6 @@ package dev.keymine.engine.search;
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.search.cost.CostModel;
 import dev.keymine.engine.search.fingerprint.driver.BasisSearch;
-import dev.keymine.engine.search.witness.driver.MaximalWitnessSearch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -25,18 +24,12 @@ final class StallGuard {
   private final LongSupplier nanoClock;
   private final CostModel costs;
   private final BasisSearch basis;
-  private final MaximalWitnessSearch witnesses;
-  private final BooleanSupplier isOverdue;
   private double minStallSeconds = MIN_STALL_SECONDS;
 
-  /** No witness is looked for once {@code isOverdue}. */
-  StallGuard(
-      LongSupplier nanoClock, CostModel costs, BasisSearch basis, BooleanSupplier isOverdue) {
+  StallGuard(LongSupplier nanoClock, CostModel costs, BasisSearch basis) {
     this.nanoClock = nanoClock;
     this.costs = costs;
     this.basis = basis;
-    witnesses = basis.getWitnessSearch();
-    this.isOverdue = isOverdue;
   }
 
   /**
@@ -44,7 +37,7 @@ final class StallGuard {
    * finished the job's levels.
    */
   boolean runPass(PassProgress progress, BooleanSupplier searchPivots) {
-    if (!witnesses.isSuspended()) {
+    if (!basis.canResumeSearch()) {
       return searchPivots.getAsBoolean();
     }
     double workPerSecond = costs.estimateWorkPerSecond();
@@ -53,19 +46,16 @@ final class StallGuard {
     long startNanos = nanoClock.getAsLong();
     LongSupplier remainingNanos =
         () ->
-            isOverdue.getAsBoolean()
-                ? Long.MAX_VALUE
-                : (long) (stallSeconds * 1e9 - measureStallNanos(progress, startNanos));
+            basis.canResumeSearch()
+                ? (long) (stallSeconds * 1e9 - measureStallNanos(progress, startNanos))
+                : Long.MAX_VALUE;
     AtomicBoolean finished = new AtomicBoolean();
     if (Deadlines.runUntilDeadline(
         remainingNanos, () -> finished.set(searchPivots.getAsBoolean()))) {
       return finished.get();
     }
     minStallSeconds = STALL_GROWTH * stallSeconds;
-    witnesses.resumeSearch(stallSeconds * workPerSecond, isOverdue);
-    return !witnesses.isSuspended()
-        && !isOverdue.getAsBoolean()
-        && basis.checkCandidates(costs.getLevel());
+    return basis.resumeSearch(stallSeconds * workPerSecond);
   }
 
   private long measureStallNanos(PassProgress progress, long startNanos) {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Implications#proxies} is outside too, since the branch of that has all its pairs.
  */
 public final class BranchPlanner {
+  /** Testing a column costs as much as scanning this many more sets. */
+  private static final int COLUMN_OVERHEAD_SET_COUNT = 16;
+
   private final KernelSelector kernels;
   private final List<ColumnSet> closures;
   private final Implications implications;
@@ -111,6 +114,8 @@ public final class BranchPlanner {
     if (region.rhs().isEmpty()) {
       return false;
     }
+    workCounter.accept(
+        (long) region.allowed().size() * (sets.size + COLUMN_OVERHEAD_SET_COUNT) * wordCount);
     if (sets.removeRefuted(kernels.getKernel(), emptySet, region.rhs().words().clone())) {
       return true;
     }

@@ -55,6 +55,7 @@ public final class BasisSearch {
   private final CostModel.Budget budget;
   private final NearDuplicateProber prober;
   private final MaximalWitnessSearch witnesses;
+  private final BooleanSupplier isOverdue;
 
   private final Random random = new Random(1);
   private int heldCount = PRIOR_HELD_COUNT;
@@ -64,13 +65,16 @@ public final class BasisSearch {
   /** All candidates or, if {@code overflowed}, some of them. */
   private record Enumeration(List<Item> candidates, boolean overflowed, long coverVersion) {}
 
+  /** No witness is looked for once {@code isOverdue}, since witnesses verify nothing. */
   public BasisSearch(
       JobContext job,
       EncodedTable table,
       StageRunner stages,
       SearchState state,
       FingerprintValidator validator,
-      CostModel costs) {
+      CostModel costs,
+      BooleanSupplier isOverdue) {
+    this.isOverdue = isOverdue;
     this.job = job;
     this.state = state;
     this.validator = validator;
@@ -81,33 +85,47 @@ public final class BasisSearch {
         new MaximalWitnessSearch(job, table, stages, state, prober.listIdentifiers(), costs);
   }
 
-  public MaximalWitnessSearch getWitnessSearch() {
-    return witnesses;
-  }
-
   /**
-   * Returns true once all candidates of up to {@code level} columns hold, or false if wide shuffles
-   * would cost less.
-   *
-   * @param isOverdue whether the job has no more time for steps that verify nothing
+   * Returns true once all candidates up to the job's level hold, or false if wide shuffles would
+   * cost less.
    */
-  public boolean searchLattice(int level, BooleanSupplier isOverdue) {
+  public boolean searchLattice() {
     if (validator.inheritsCover()) {
-      return checkCandidates(level);
+      return checkCandidates();
     }
     boolean startsLocally = witnesses.expectsClosePairs();
-    if (startsLocally && witnesses.addWitnesses(isOverdue) && checkCandidates(level)) {
+    if (startsLocally && checkAfterWitnesses()) {
       return true;
     }
     prober.runDisjointProbes();
-    return checkCandidates(level)
-        || (!startsLocally && witnesses.addWitnesses(isOverdue) && checkCandidates(level));
+    return checkCandidates() || (!startsLocally && checkAfterWitnesses());
+  }
+
+  /** Returns whether the witnesses have ended for their budget alone, and the job has time left. */
+  public boolean canResumeSearch() {
+    return witnesses.isSuspended() && !isOverdue.getAsBoolean();
+  }
+
+  /**
+   * Continues the witnesses with {@code work} more in their budget, and returns whether they have
+   * ended and single checks have then finished the job's levels.
+   */
+  public boolean resumeSearch(double work) {
+    witnesses.resumeSearch(work, isOverdue);
+    boolean finished = !witnesses.isSuspended() && !isOverdue.getAsBoolean() && checkCandidates();
+    job.statistics.addCount("finishing_resumptions", finished ? 1 : 0);
+    return finished;
+  }
+
+  private boolean checkAfterWitnesses() {
+    return witnesses.addWitnesses(isOverdue) && checkCandidates();
   }
 
   /** The same as {@link #searchLattice}, on the present cover and without looking for witnesses. */
-  public boolean checkCandidates(int level) {
+  private boolean checkCandidates() {
     ColumnSet columns = state.universe.without(ItemBlock.KEY_BIT);
-    List<Region> parts = new Region(state.space.getEmptySet(), columns, level).splitRegion();
+    List<Region> parts =
+        new Region(state.space.getEmptySet(), columns, costs.getLevel()).splitRegion();
     List<Region> regions = parts.subList(1, parts.size());
     int unproductiveCount = 0;
     Enumeration enumeration = null;

@@ -11,7 +11,6 @@ import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.region.PairRegion;
-import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
@@ -28,6 +27,12 @@ final class WitnessCollector {
 
   /** How many of too many conflicts are followed up. They refute the item, but decide no more. */
   private static final int SAMPLED_CONFLICT_COUNT = 512;
+
+  /** The table for which the configuration gives the limit of a check's plans. */
+  private static final int PLANNED_ROW_COUNT = 1 << 22;
+
+  /** The requests of a shuffle cost as much as this many more rows. */
+  private static final int OVERHEAD_ROW_COUNT = 4096;
 
   private static final int MAX_CONCURRENT_ROUND_COUNT = 8;
 
@@ -151,14 +156,15 @@ final class WitnessCollector {
   }
 
   /**
-   * A {@code sampled} subset of the conflicting rows cannot decide an item, so the violations of
-   * its extensions are optional. On hundreds of nearly constant columns they take minutes to find,
-   * and must not delay levels 0 and 1.
+   * The violations of an item's extensions are optional, and take minutes to find on hundreds of
+   * nearly constant columns. They may cost about as much as the shuffles that they save. A {@code
+   * sampled} subset of the conflicting rows cannot decide the item, and so saves little.
    */
   private long choosePlanningWorkLimit(boolean sampled) {
-    return sampled && !state.hasReducedColumns()
-        ? session.config.witnessPlanningWorkLimit()
-        : RoundTask.UNLIMITED_PLANNING_WORK;
+    double share = (double) (session.rowCount + OVERHEAD_ROW_COUNT) / PLANNED_ROW_COUNT;
+    return (long)
+        (session.config.witnessPlanningWorkLimit()
+            * (sampled && !state.hasReducedColumns() ? Math.min(1, share) : share));
   }
 
   /**

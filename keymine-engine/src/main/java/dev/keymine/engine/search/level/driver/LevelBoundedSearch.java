@@ -25,6 +25,12 @@ public final class LevelBoundedSearch {
   /** The rows that one reducer gets for the first rounds, if it does not get all. */
   private static final int SAMPLE_ROW_COUNT = 1 << 15;
 
+  /**
+   * On resident rows, deciding a candidate saves only a round. That costs as much for this many
+   * rows as one more agree set does in the later lists.
+   */
+  private static final int ROWS_PER_RESIDENT_PAIR = 1024;
+
   private static final int MIN_ROUND_ROW_COUNT = 128;
   private static final int ROW_GROWTH_BITS = 3;
   private static final double[] PILOT_SHARES = {1.0 / 2048, 1.0 / 64};
@@ -181,9 +187,12 @@ public final class LevelBoundedSearch {
     for (; hasCandidates() && (shift >= 0 || hasAllRows); shift -= ROW_GROWTH_BITS) {
       boolean decides = hasAllRows && shift <= 0;
       Route route = createRoot();
-      CandidateChecker checker =
-          search.createChecker(
-              route, decides ? RouteSearch.FINAL_PAIR_LIMIT : RouteSearch.PILOT_PAIR_LIMIT);
+      int pairLimit =
+          Math.clamp(
+              decides ? rowCount / ROWS_PER_RESIDENT_PAIR : 0,
+              RouteSearch.PILOT_PAIR_LIMIT,
+              RouteSearch.FINAL_PAIR_LIMIT);
+      CandidateChecker checker = search.createChecker(route, pairLimit);
       int maxRowCount = shift <= 0 ? Integer.MAX_VALUE : (int) (rowCount >> shift);
       checker.addReplies(
           checker.checkTask(task, 1, maxRowCount, checker.createAgreeSetReport()),

@@ -176,7 +176,7 @@ public final class MaximalWitnessSearch {
     double workerRowCount = (double) job.rowCount / workerCount;
     queryWork *=
         Math.max(1, Math.min(workerRowCount, job.config.witnessRowCount()) / pilotRowCount);
-    runRounds(isOverdue);
+    runRounds(job.config.maxInitialWitnessRoundCount(), isOverdue);
     return true;
   }
 
@@ -189,23 +189,23 @@ public final class MaximalWitnessSearch {
   public void resumeSearch(double work, BooleanSupplier isOverdue) {
     job.statistics.addCount("witness_resumptions", 1);
     budget.addYield(work);
-    runRounds(isOverdue);
+    runRounds(Integer.MAX_VALUE, isOverdue);
   }
 
-  private void runRounds(BooleanSupplier isOverdue) {
+  private void runRounds(int maxRoundCount, BooleanSupplier isOverdue) {
     suspended = false;
-    for (int count = MIN_ROUND_QUERY_COUNT;
+    for (int round = 0, count = MIN_ROUND_QUERY_COUNT;
         !targets.isEmpty() && !isOverdue.getAsBoolean();
-        count *= ROUND_GROWTH) {
+        round++, count *= ROUND_GROWTH) {
       count = Math.min(count, Math.max(MIN_ROUND_QUERY_COUNT, targets.size()));
       count = Math.min(count, MAX_MISS_COUNT * targets.size());
       int minCount = Math.min(count, PILOT_QUERY_COUNT);
       if (!budget.canSpend(count * queryWork)) {
         count = Math.min(count, (int) (budget.getRemainingWork() / queryWork));
-        if (count < minCount) {
-          suspended = true;
-          break;
-        }
+      }
+      if (count < minCount || round == maxRoundCount) {
+        suspended = true;
+        break;
       }
       runRound(drawQueries(count), Integer.MAX_VALUE);
       // A short round must not always serve the same targets.
@@ -290,7 +290,8 @@ public final class MaximalWitnessSearch {
       // A longer LHS is no candidate of this job.
       if (close[i] && draws.get(i).query.lhs().size() <= level) {
         // A path has up to one plan for each column, and each scans at least one set for each.
-        double pathWork = (double) columns.size() * columns.size() * columns.words().length;
+        double pathWork =
+            (double) Math.min(level, columns.size()) * columns.size() * columns.words().length;
         budget.addYield((CLOSE_PAIR_YIELD_WORK + pathWork) / ++target.closeCount);
       }
     }
