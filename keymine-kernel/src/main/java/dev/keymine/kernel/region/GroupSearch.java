@@ -86,7 +86,7 @@ final class GroupSearch {
    */
   private Group popGroup() {
     Group group = stack.pop();
-    if (stack.getCopy() == null && isWorthCopying(group)) {
+    if (stack.getCopy() == null && tryReserveCopy(group)) {
       // The waiting pairs may be in the arrays that the copy overwrites.
       filter.finishBatch();
       group = aligner.copyGroup(partitionRecords.words, stack, group);
@@ -100,12 +100,12 @@ final class GroupSearch {
   }
 
   /** A large group of several codes is cut first, since its pieces fit the cache better. */
-  private boolean isWorthCopying(Group group) {
+  private boolean tryReserveCopy(Group group) {
+    int size = group.getSize();
     return round.kernels.getKernel().prefersAlignedRecords()
-        && group.getSize()
-            <= (group.shift() == Long.SIZE
-                ? round.budget.maxCopiedRowCount()
-                : round.budget.limits().chunkRowCount());
+        && (group.shift() == Long.SIZE
+            ? size <= round.budget.maxCopiedRowCount() || round.tryReserveLargeCopy(size)
+            : size <= round.budget.limits().chunkRowCount());
   }
 
   private void searchBranch(Group group) {

@@ -48,7 +48,7 @@ final class RecordAligner {
     int size = group.getSize();
     int wordCount = codeMasks.length;
     if (size > partitionRows.length || (lastCopy != null && lastCopy.shared)) {
-      int capacity = Math.min(maxRowCount, size + size / 4);
+      int capacity = Math.max(size, Math.min(maxRowCount, size + size / 4));
       words = new long[capacity * wordCount + SearchKernel.BLOCK_WORD_COUNT];
       partitionRows = new int[capacity];
     }

@@ -7,6 +7,7 @@ package dev.keymine.kernel.region;
  * @param maxWitnessCount the task's witness budget, or fewer if the threads' copies need that
  * @param maxSharedGroupSize the rows, of all groups together, of which every thread can hold a copy
  * @param maxCopiedRowCount the rows of which every thread can hold aligned records
+ * @param largeCopyRowCount the rows of all larger groups together that may be copied as well
  * @param maxScreenedSize the most rows of a screened group; 0 if the threads have no memory for
  *     screens
  * @param maxTableColumnCount the most columns of a {@link PatternTable}
@@ -20,11 +21,12 @@ record RoundBudget(
     long maxWitnessCount,
     long maxSharedGroupSize,
     int maxCopiedRowCount,
+    int largeCopyRowCount,
     int maxScreenedSize,
     int maxTableColumnCount,
     long totalBytes) {
   /**
-   * The threads of a round get this fraction of the pool, and its lists of rows as much again.
+   * The threads of a round get this fraction of the pool, and its lists of rows and large copies as much again.
    * Three rounds must fit beside their records.
    */
   private static final int THREAD_DIVISOR = 24;
@@ -155,6 +157,16 @@ record RoundBudget(
             shareBytes,
             BYTES_PER_PARTITION_ROW
                 * Math.min(rowCount, (long) threadCount * maxPartitionRowCount));
+    // Each branch of a group that is not copied would copy all its rows again.
+    long largeCopyRowBytes = copiedRowBytes / RECORD_COPIES_PER_THREAD;
+    int largeCopyRowCount =
+        maxPartitionRowCount <= maxCopiedRowCount
+            ? 0
+            : Math.clamp(
+                Math.min(rowCount, (shareBytes - rowBytes) / largeCopyRowBytes),
+                0,
+                MAX_COPIED_WORD_COUNT / alignedWordCount);
+    rowBytes += largeCopyRowBytes * largeCopyRowCount;
     long treeBytes = Math.min(poolBytes / TREE_DIVISOR, MAX_TREE_BYTES_PER_ROW * rowCount);
     long witnessBytes =
         setBytes * (SHARED_WITNESS_COPIES + WITNESS_COPIES_PER_THREAD * threadCount);
@@ -167,6 +179,7 @@ record RoundBudget(
         Math.clamp(poolBytes / WITNESS_DIVISOR / witnessBytes, 1, task.witnessBudget()),
         Math.max(chunkRowCount, shareBytes / threadCount / BYTES_PER_SHARED_ROW),
         maxCopiedRowCount,
+        largeCopyRowCount,
         maxScreenedSize,
         maxTableColumnCount,
         threadCount * threadBytes + rowBytes + 2 * treeBytes + SHARED_SET_COPIES * coverBytes);

@@ -58,6 +58,7 @@ final class RoundState {
 
   private final AtomicInteger witnessCount = new AtomicInteger();
   private final AtomicLong pendingPairCount = new AtomicLong();
+  private final AtomicLong largeCopyRowCount = new AtomicLong();
   private final AtomicLong planningWork = new AtomicLong();
   private volatile PlanTree tree;
   private volatile boolean overflowed;
@@ -199,6 +200,12 @@ final class RoundState {
     return Math.min(
         budget.maxTableColumnCount(),
         Math.getExponent((double) Math.max(1, freeBytes / MIN_FITTING_SCREEN_COUNT)));
+  }
+
+  /** Takes {@code rowCount} from {@link RoundBudget#largeCopyRowCount}, if as many are left. */
+  boolean tryReserveLargeCopy(int rowCount) {
+    long limit = budget.largeCopyRowCount() - rowCount;
+    return largeCopyRowCount.getAndUpdate(count -> count <= limit ? count + rowCount : count) <= limit;
   }
 
   void countPendingPairs(int count) {
