@@ -37,7 +37,7 @@ enum GroupMethod {
   private static final double SOURCE_ROW_COST = 0.15;
 
   /** For an input of a screen, a row and a tile. */
-  private static final double INPUT_TILE_COST = 0.05;
+  private static final double INPUT_TILE_COST = 0.1;
 
   /** For a pair that reaches its threshold: it is listed, compared and looked up. */
   private static final double SCORE_PASS_COST = 2.5;

@@ -4,6 +4,7 @@ import dev.keymine.kernel.region.BranchPlanner.Branch;
 import dev.keymine.kernel.region.GroupStack.Group;
 import dev.keymine.lattice.ColumnSet;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -196,7 +197,7 @@ final class GroupSearch {
     filter.addGroup(node, stack.reserveCopy(group), group.start(), end, fits ? size - 1 : 1);
     if (!fits) {
       filter.flushPairs();
-      checker.checkPendingPairs(node);
+      checker.checkPendingPairs(List.of(node));
       round.cancelRound();
     }
   }

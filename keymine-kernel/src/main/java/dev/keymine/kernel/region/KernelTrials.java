@@ -38,7 +38,8 @@ final class KernelTrials {
             kernel.uniteDifferences(
                 sets, rows, 0, countRows(i), i % 2 == 0 ? RECORD_COUNT : i, output),
         (kernel, i) -> kernel.spreadToSubsets(output, 0, 512, i % 2 == 0 ? 64 : 1 << (i / 2 % 8)),
-        this::copyMatching,
+        (kernel, i) -> copyMatching(kernel, i, 0),
+        (kernel, i) -> copyMatching(kernel, i, 1),
         (kernel, i) ->
             output[0] =
                 kernel.findRefuter(
@@ -65,9 +66,9 @@ final class KernelTrials {
     return index % 16 == 7 ? new long[] {word, word} : new long[] {word};
   }
 
-  private void copyMatching(SearchKernel kernel, int index) {
+  private void copyMatching(SearchKernel kernel, int index, int rowArrayCount) {
     long[] path = createSet(index, 2);
-    long[][] source = new long[path.length + (index % 3 == 0 ? index % 2 : 0)][];
+    long[][] source = new long[path.length + rowArrayCount][];
     Arrays.fill(source, sets);
     SetFilter filter = new SetFilter(path, path, createSet(index, 1), SetBuffer.KEY_SET);
     output[0] = kernel.copyMatching(source, 0, countSets(index), filter, target, 0);

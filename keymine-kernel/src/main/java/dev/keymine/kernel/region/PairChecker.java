@@ -45,8 +45,8 @@ final class PairChecker {
   private final BranchPlanner planner;
   private final int planCost;
 
-  // By depth below the node that is checked.
-  private final List<SetBuffer> setsByDepth = new ArrayList<>();
+  // By depth below the highest node whose sets are selected.
+  private final NodeSets setsByDepth;
   private final List<SetBuffer> pairsByDepth = new ArrayList<>();
 
   private final SetBuffer lostSets;
@@ -75,18 +75,19 @@ final class PairChecker {
     lostSets = new SetBuffer(emptySet.length);
     lhs = emptySet.clone();
     openRhs = emptySet.clone();
-    setsByDepth.add(new SetBuffer(emptySet.length));
-    pairsByDepth.add(new SetBuffer(emptySet.length + 1));
+    setsByDepth = new NodeSets(round);
   }
 
   /** Plans {@code region} with all known sets, as child {@code branchIndex} of {@code parent}. */
   PlanNode addNode(
       @Nullable PlanNode parent, int branchIndex, PairRegion region, ColumnOrder order) {
-    SetBuffer sets = setsByDepth.getFirst();
-    long cost = round.sets.selectSets(region, sets);
-
+    long cost = setsByDepth.selectRegion(region);
+    SetBuffer sets = setsByDepth.getSets(0);
     cost += estimatePlanCost(sets);
-    return round.getTree().addNode(createPlan(region, order, sets), parent, branchIndex, 0, cost);
+    PlanNode node =
+        round.getTree().addNode(createPlan(region, order, sets), parent, branchIndex, 0, cost);
+    node.setCount = sets.size;
+    return node;
   }
 
   /**
@@ -134,7 +135,7 @@ final class PairChecker {
     round.countPendingPairs(pairs.size);
     int pendingCount = node.addPendingPairs(pairs);
     if (pendingCount >= getPendingLimit(node)) {
-      checkPendingPairs(node);
+      checkPendingPairs(List.of(node));
     } else if (pendingCount == pairs.size) {
       round.addWaitingNode(node);
     }
@@ -144,15 +145,27 @@ final class PairChecker {
   void limitPendingPairs() {
     if (round.hasExcessPendingPairs()) {
       round.queueWaitingNodes();
-      for (PlanNode node = round.dueNodes.poll(); node != null; node = round.dueNodes.poll()) {
-        checkPendingPairs(node);
+      for (var nodes = round.dueNodes.poll(); nodes != null; nodes = round.dueNodes.poll()) {
+        checkPendingPairs(nodes);
       }
     }
   }
 
-  /** Reports those of the pairs that wait at {@code node} that refute something new. */
-  void checkPendingPairs(PlanNode node) {
-    SetBuffer pairs = pairsByDepth.getFirst();
+  /** Reports those of the pairs that wait at {@code nodes} that refute something new. */
+  void checkPendingPairs(List<PlanNode> nodes) {
+    setsByDepth.startBatch(nodes);
+    nodes.forEach(this::checkNode);
+  }
+
+  private SetBuffer getPairs(int depth) {
+    while (pairsByDepth.size() <= depth) {
+      pairsByDepth.add(new SetBuffer(emptySet.length + 1));
+    }
+    return pairsByDepth.get(depth);
+  }
+
+  private void checkNode(PlanNode node) {
+    SetBuffer pairs = getPairs(0);
     node.takePendingPairs(pairs);
     if (pairs.size == 0) {
       return;
@@ -163,16 +176,16 @@ final class PairChecker {
     }
     pendingLimit = getPendingLimit(node);
     PairRegion region = node.plan.region();
-    var _ = round.sets.selectSets(region, setsByDepth.getFirst());
+    int depth = setsByDepth.selectNode(node);
 
-    if (pairs.size < pendingLimit && lookUpPairs(region, node.plan.order(), pairs, 0)) {
+    if (pairs.size < pendingLimit && lookUpPairs(region, node.plan.order(), pairs, depth)) {
       return;
     }
     PlanNode current =
-        node.plan.open().isEmpty() || checkPath(region, pairs, 0).equals(node.plan.open())
+        node.plan.open().isEmpty() || checkPath(region, pairs, depth).equals(node.plan.open())
             ? node
             : replaceNode(node);
-    checkBranches(current.plan, current, pairs, 0);
+    checkBranches(current.plan, current, pairs, depth);
   }
 
   private int getPendingLimit(PlanNode node) {
@@ -246,13 +259,9 @@ final class PairChecker {
    * @param node the node that has the plan, if it is kept
    */
   private void checkBranches(Plan plan, @Nullable PlanNode node, SetBuffer pairs, int depth) {
-    if (pairsByDepth.size() == depth + 1) {
-      pairsByDepth.add(new SetBuffer(emptySet.length + 1));
-      setsByDepth.add(new SetBuffer(emptySet.length));
-    }
-    SetBuffer subregionPairs = pairsByDepth.get(depth + 1);
-    SetBuffer sets = setsByDepth.get(depth);
-    SetBuffer subregionSets = setsByDepth.get(depth + 1);
+    SetBuffer subregionPairs = getPairs(depth + 1);
+    SetBuffer sets = setsByDepth.getSets(depth);
+    SetBuffer subregionSets = setsByDepth.getSets(depth + 1);
     ColumnSet agreeing = pairs.computeUnion(emptySet.length);
     for (int i = 0; i < plan.branches().size() && !round.isCancelled(); i++) {
       if (!agreeing.contains(plan.branches().get(i).column())) {
@@ -280,11 +289,12 @@ final class PairChecker {
         // The child's selection skips more blocks than its parent's, but not in proportion.
         long cost = parent == null ? 0 : parent.cost / 4 + estimatePlanCost(subregionSets);
 
-        checkBranches(
-            subregionPlan,
-            parent == null ? null : parent.tree.addNode(subregionPlan, parent, i, 0, cost),
-            subregionPairs,
-            depth + 1);
+        PlanNode child =
+            parent == null ? null : parent.tree.addNode(subregionPlan, parent, i, 0, cost);
+        if (child != null) {
+          child.setCount = subregionSets.size;
+        }
+        checkBranches(subregionPlan, child, subregionPairs, depth + 1);
       }
     }
   }
@@ -298,7 +308,7 @@ final class PairChecker {
 
   /** Reports the pairs that violate an RHS for the path alone, and returns those that stay open. */
   private ColumnSet checkPath(PairRegion region, SetBuffer pairs, int depth) {
-    ColumnSet open = findOpenRhs(region, setsByDepth.get(depth));
+    ColumnSet open = findOpenRhs(region, setsByDepth.getSets(depth));
     for (int i = 0; i < pairs.size && !open.isEmpty(); i++) {
       if (SetList.countMissing(pairs.words, i, open.words()) > 0) {
         reportPair(pairs, i, depth);
@@ -314,7 +324,7 @@ final class PairChecker {
 
   /** Looks up and removes pairs until a plan would cost less. Returns whether none is left. */
   private boolean lookUpPairs(PairRegion region, ColumnOrder order, SetBuffer pairs, int depth) {
-    SetBuffer sets = setsByDepth.get(depth);
+    SetBuffer sets = setsByDepth.getSets(depth);
     long startCount = sets.scannedCount;
     for (int count = 0; pairs.size > 0 && !round.isCancelled(); count++) {
       long meanCost =
@@ -339,7 +349,7 @@ final class PairChecker {
       differing |= openRhs[w];
     }
 
-    SetBuffer sets = setsByDepth.get(depth);
+    SetBuffer sets = setsByDepth.getSets(depth);
     if (differing != 0
         && sets.removeRefuted(kernels.getKernel(), lhs, openRhs)
         && (!region.isLimited() || violatesShortLhs(region, order, sets))) {
@@ -363,7 +373,7 @@ final class PairChecker {
     pairs.readSet(index, agreeSet);
     round.reportWitness(agreeSet, pairs.words[agreeSet.length][index]);
     for (int i = 0; i <= depth && !round.listsPairs; i++) {
-      setsByDepth.get(i).addSet(pairs, index);
+      setsByDepth.getSets(i).addSet(pairs, index);
     }
   }
 }

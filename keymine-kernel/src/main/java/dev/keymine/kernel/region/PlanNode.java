@@ -14,6 +14,8 @@ final class PlanNode {
   private static final long[] NO_WORDS = {};
   private static final WeakReference<PlanNode> NO_PARENT = new WeakReference<>(null);
 
+  private static final int KEY_DIGIT_BITS = 5;
+
   final PlanTree tree;
   final Plan plan;
 
@@ -39,6 +41,17 @@ final class PlanNode {
   /** Accepts the pairs of the region that agree on a branch or differ on an open RHS, at least. */
   final SetFilter filter;
 
+  /**
+   * The branch indexes from the root to this node as digits, followed by ones. In unsigned order,
+   * each subtree is contiguous, and ends with its root. Deep nodes may share a key.
+   */
+  final long postOrderKey;
+
+  private final int depth;
+
+  /** How many agree sets its region had when they were last selected. */
+  volatile int setCount;
+
   volatile @Nullable PairScreen screen;
 
   /** What the groups that a screen could take have cost. Threads may lose each other's updates. */
@@ -57,7 +70,13 @@ final class PlanNode {
   private int pendingCount;
 
   PlanNode(
-      PlanTree tree, Plan plan, int branchIndex, int remainingRouteLength, long cost, int offset) {
+      PlanTree tree,
+      Plan plan,
+      @Nullable PlanNode parentNode,
+      int branchIndex,
+      int remainingRouteLength,
+      long cost,
+      int offset) {
     this.tree = tree;
     this.plan = plan;
 
@@ -65,6 +84,10 @@ final class PlanNode {
     this.remainingRouteLength = remainingRouteLength;
     this.cost = cost;
     this.offset = offset;
+    depth = parentNode == null ? 0 : parentNode.depth + 1;
+    long digitComplement = Math.max(1, (1 << KEY_DIGIT_BITS) - 1 - branchIndex);
+    int shift = Math.max(0, Long.SIZE - KEY_DIGIT_BITS * depth);
+    postOrderKey = parentNode == null ? -1 : parentNode.postOrderKey & ~(digitComplement << shift);
     children = new AtomicReferenceArray<>(plan.branches().size());
     double factor = 1;
     long requiredColumns = plan.open().isEmpty() ? 0 : SetBuffer.KEY_SET;

@@ -77,7 +77,7 @@ final class PlanTree {
       int remainingRouteLength,
       long nodeCost) {
     PlanNode node =
-        new PlanNode(this, plan, branchIndex, remainingRouteLength, nodeCost, tableSize);
+        new PlanNode(this, plan, parent, branchIndex, remainingRouteLength, nodeCost, tableSize);
     int end = findEntry(tableSize, plan.branches().size() + 1, wordCount);
     if (end > table.length) {
       table = Arrays.copyOf(table, 2 * end);

@@ -192,7 +192,7 @@ public final class RegionRound {
     if (runningCount == 0 && queuedWork.isEmpty()) {
       state.queueWaitingNodes();
     }
-    Iterator<PlanNode> due = state.dueNodes.iterator();
+    Iterator<List<PlanNode>> due = state.dueNodes.iterator();
     for (;
         runningCount < budget.threadCount() && (!queuedWork.isEmpty() || due.hasNext());
         runningCount++) {
@@ -216,9 +216,9 @@ public final class RegionRound {
   private void runTimeSlice(GroupSearch search, @Nullable GroupStack stack) {
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < TIME_SLICE_NANOS) {
-      PlanNode node = state.dueNodes.poll();
-      if (node != null) {
-        search.checker.checkPendingPairs(node);
+      List<PlanNode> nodes = state.dueNodes.poll();
+      if (nodes != null) {
+        search.checker.checkPendingPairs(nodes);
       } else if (stack == null || stack.isEmpty() || state.isWitnessBudgetSpent()) {
         search.finishStack();
         state.kernels.countSearchTime(System.nanoTime() - startNanos);

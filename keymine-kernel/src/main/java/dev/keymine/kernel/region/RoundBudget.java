@@ -26,8 +26,8 @@ record RoundBudget(
     int maxTableColumnCount,
     long totalBytes) {
   /**
-   * The threads of a round get this fraction of the pool, and its lists of rows and large copies as much again.
-   * Three rounds must fit beside their records.
+   * The threads of a round get this fraction of the pool, and its lists of rows and large copies as
+   * much again. Three rounds must fit beside their records.
    */
   private static final int THREAD_DIVISOR = 24;
 

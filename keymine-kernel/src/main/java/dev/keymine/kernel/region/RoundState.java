@@ -31,6 +31,11 @@ final class RoundState {
   /** A screen takes at most this fraction of the memory that its tree has left. */
   private static final int MIN_FITTING_SCREEN_COUNT = 16;
 
+  /** A batch of due nodes takes about one time slice, and each thread gets several. */
+  private static final int MAX_DUE_BATCH_SIZE = 256;
+
+  private static final int BATCHES_PER_THREAD = 4;
+
   final RegionState region;
   final KernelSelector kernels;
   final RoundTask task;
@@ -47,8 +52,8 @@ final class RoundState {
    */
   final boolean listsPairs;
 
-  /** Nodes whose pending pairs are to be checked before any more groups are searched. */
-  final Queue<PlanNode> dueNodes = new ConcurrentLinkedQueue<>();
+  /** Batches of nodes whose pending pairs are to be checked before any more groups are searched. */
+  final Queue<List<PlanNode>> dueNodes = new ConcurrentLinkedQueue<>();
 
   private final BooleanSupplier cancelled;
   private final int @Nullable [] digestFields;
@@ -204,8 +209,9 @@ final class RoundState {
 
   /** Takes {@code rowCount} from {@link RoundBudget#largeCopyRowCount}, if as many are left. */
   boolean tryReserveLargeCopy(int rowCount) {
-    long limit = budget.largeCopyRowCount() - rowCount;
-    return largeCopyRowCount.getAndUpdate(count -> count <= limit ? count + rowCount : count) <= limit;
+    long limit = (long) budget.largeCopyRowCount() - rowCount;
+    return largeCopyRowCount.getAndUpdate(count -> count <= limit ? count + rowCount : count)
+        <= limit;
   }
 
   void countPendingPairs(int count) {
@@ -242,12 +248,16 @@ final class RoundState {
     region.treeWorkCount = treeWorkCount;
   }
 
-  /** Makes all waiting nodes due, the most selective paths first. */
+  /** Makes all waiting nodes due, the most selective paths first, in batches of neighbors. */
   synchronized void queueWaitingNodes() {
     List<PlanNode> nodes = new ArrayList<>(waitingNodes);
-    nodes.sort(
-        (first, second) -> second.plan.region().path().compareUnsigned(first.plan.region().path()));
-    dueNodes.addAll(nodes);
+    nodes.sort((first, second) -> Long.compareUnsigned(first.postOrderKey, second.postOrderKey));
+    int batchSize =
+        Math.min(
+            MAX_DUE_BATCH_SIZE, nodes.size() / (BATCHES_PER_THREAD * budget.threadCount()) + 1);
+    for (int start = 0; start < nodes.size(); start += batchSize) {
+      dueNodes.add(nodes.subList(start, Math.min(nodes.size(), start + batchSize)));
+    }
     waitingNodes.clear();
   }
 

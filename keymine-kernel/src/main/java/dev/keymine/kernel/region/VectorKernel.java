@@ -266,6 +266,33 @@ final class VectorKernel extends ScalarKernel {
   @Override
   public int copyMatching(
       long[][] source, int start, int end, SetFilter filter, long[][] target, int targetStart) {
+    return source.length == 1 && (filter.required & SetBuffer.KEY_SET) != 0
+        ? copyMatchingWords(source, start, end, filter, target, targetStart)
+        : copyMatchingSets(source, start, end, filter, target, targetStart);
+  }
+
+  /** The selection of sets of one word, which takes a third of the general loop's instructions. */
+  private int copyMatchingWords(
+      long[][] source, int start, int end, SetFilter filter, long[][] target, int targetStart) {
+    long[] sets = source[0];
+    long[] targetSets = target[0];
+    LongVector path = LongVector.broadcast(WORDS, filter.path[0]);
+    LongVector fixed = LongVector.broadcast(WORDS, filter.fixed[0]);
+    LongVector rhs = LongVector.broadcast(WORDS, filter.rhs[0]);
+    int count = targetStart;
+    int i = start;
+    for (; COMPRESSES && i <= end - LANE_COUNT; i += LANE_COUNT) {
+      LongVector set = LongVector.fromArray(WORDS, sets, i);
+      VectorMask<Long> accepted =
+          set.and(fixed).eq(path).and(set.and(rhs).compare(VectorOperators.NE, rhs));
+      set.compress(accepted).intoArray(targetSets, count);
+      count += accepted.trueCount();
+    }
+    return super.copyMatching(source, i, end, filter, target, count);
+  }
+
+  private int copyMatchingSets(
+      long[][] source, int start, int end, SetFilter filter, long[][] target, int targetStart) {
     int wordCount = filter.path.length;
     long[] sets = source[0];
     long[] rows = source[source.length - 1];
