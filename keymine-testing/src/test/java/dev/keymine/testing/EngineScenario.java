@@ -87,7 +87,7 @@ record EngineScenario(
             .setShuffleMode(mode)
             .setForcesNewRowChecks(sampleRowCount != 128)
             .setForcesPartialRecords(batchSize != 1)
-            .setMinCompressedBytes(witnessBudget == 1 ? defaults.minCompressedBytes() : 0)
+            .setMinCompressedRowCount(witnessBudget == 1 ? defaults.minCompressedRowCount() : 0)
             .setBaselinePageSetCount(sampleRowCount)
             .setValidation(
                 new RoundLimits(
@@ -125,7 +125,7 @@ record EngineScenario(
         .setMaxGroupRowCount(4096)
         .setMaxConflictCount(256)
         .setMinPilotBytes(64 << 10)
-        .setMinCompressedBytes(0)
+        .setMinCompressedRowCount(0)
         .setShuffleMode(mode)
         .setMaxUnpackedSetCount(1024)
         .build();

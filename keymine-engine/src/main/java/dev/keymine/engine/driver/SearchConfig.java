@@ -23,7 +23,7 @@ import java.util.function.LongSupplier;
  * @param maxConflictCount the most conflicting fingerprints of a narrow shuffle that are all
  *     followed up
  * @param minPilotBytes a shuffle of this size tries a small wave first
- * @param minCompressedBytes a smaller block of records is sent as it is
+ * @param minCompressedRowCount a block of fewer records is sent as it is
  * @param shortJobWorkPerThread a search of more work for each thread also searches bounded passes
  *     of low levels
  * @param overlapsBoundedPass whether the bounded pass of a large table may run beside the main
@@ -53,7 +53,7 @@ public record SearchConfig(
     long maxGroupRowCount,
     int maxConflictCount,
     long minPilotBytes,
-    long minCompressedBytes,
+    long minCompressedRowCount,
     ShuffleMode shuffleMode,
     RoundLimits validation,
     Duration checkpointInterval,
@@ -79,7 +79,7 @@ public record SearchConfig(
               .setMinNearRuleRowCount(0)
               .setMaxGroupRowCount(1 << 13)
               .setMinPilotBytes(16 << 10)
-              .setMinCompressedBytes(0)
+              .setMinCompressedRowCount(0)
               .setShuffleMode(ShuffleMode.WIDE)
               .setCheckpointInterval(Duration.ofMillis(200))
               .setShortJobWorkPerThread(20_000)
@@ -122,7 +122,7 @@ public record SearchConfig(
     private long maxGroupRowCount = Long.MAX_VALUE;
     private int maxConflictCount = 1 << 14;
     private long minPilotBytes = 64 << 20;
-    private long minCompressedBytes = 24 << 10;
+    private long minCompressedRowCount = 512;
     private ShuffleMode shuffleMode = ShuffleMode.CHEAPEST;
     private RoundLimits validation = RoundLimits.DEFAULT;
     private Duration checkpointInterval = Duration.ofSeconds(1);
@@ -204,8 +204,8 @@ public record SearchConfig(
       return this;
     }
 
-    public Builder setMinCompressedBytes(long minCompressedBytes) {
-      this.minCompressedBytes = minCompressedBytes;
+    public Builder setMinCompressedRowCount(long minCompressedRowCount) {
+      this.minCompressedRowCount = minCompressedRowCount;
       return this;
     }
 
@@ -284,7 +284,7 @@ public record SearchConfig(
           maxGroupRowCount,
           maxConflictCount,
           minPilotBytes,
-          minCompressedBytes,
+          minCompressedRowCount,
           shuffleMode,
           validation,
           checkpointInterval,

@@ -14,38 +14,42 @@ import java.util.zip.CRC32C;
  * checksum of its records. Immutable.
  */
 public final class PageCompressor {
+  /** A plan takes time by the square of its fields, so wider records are planned in parts. */
+  private static final int MAX_PLANNED_FIELD_COUNT = 64;
+
+  /** A smaller saving does not repay the copies of the records. */
+  private static final double MAX_SIZE_SHARE = 0.85;
+
   private final int recordBytes;
   private final List<FieldGroup> groups;
+  private final boolean worthwhile;
 
-  private PageCompressor(int recordBytes, List<FieldGroup> groups) {
-    this.recordBytes = recordBytes;
-    this.groups = groups;
-  }
-
-  /** Returns a compressor for pages like {@code records}, which must not be empty. */
-  public static PageCompressor planCompressor(RecordLayout layout, ByteSlice records) {
-    int count = Math.min(GroupPlanner.MAX_RECORD_COUNT, records.length() / layout.getByteCount());
-    RecordBatch batch = new RecordBatch(layout.getByteCount(), count);
+  /** Plans for pages like {@code records}, which must not be empty. */
+  public PageCompressor(RecordLayout layout, ByteSlice records) {
+    recordBytes = layout.getByteCount();
+    int count = Math.min(GroupPlanner.MAX_RECORD_COUNT, records.length() / recordBytes);
+    RecordBatch batch = new RecordBatch(recordBytes, count);
     batch.loadRecords(records, 0, count);
-    GroupPlanner planner = new GroupPlanner(count);
 
-    int offset = 0;
-    for (int end : layout.offsets()) {
-      while (offset < end) {
-        FieldGroup.Field field =
-            new FieldGroup.Field(offset, Math.min(GroupPlanner.MAX_FIELD_BITS, end - offset));
+    groups = new ArrayList<>();
+    List<FieldGroup.Field> fields = listFields(layout);
+    for (int start = 0; start < fields.size(); start += MAX_PLANNED_FIELD_COUNT) {
+      GroupPlanner planner = new GroupPlanner(count);
+      for (int i = start; i < Math.min(fields.size(), start + MAX_PLANNED_FIELD_COUNT); i++) {
         long[] values = new long[count];
-        batch.extractValues(List.of(field), values);
-        planner.addField(field, values);
-        offset += field.bits();
+        batch.extractValues(List.of(fields.get(i)), values);
+        planner.addField(fields.get(i), values);
       }
+      groups.addAll(planner.planGroups());
     }
-    return new PageCompressor(layout.getByteCount(), planner.planGroups());
+
+    ByteSlice sample = new ByteSlice(records.data(), records.offset(), count * recordBytes);
+    worthwhile = compressPage(sample).length() <= MAX_SIZE_SHARE * sample.length();
   }
 
-  /** Returns whether this compressor only copies the bits of all fields. */
-  public boolean isPlain() {
-    return groups.stream().allMatch(group -> group.method() == FieldGroup.Method.PLAIN);
+  /** Returns whether the records of the plan have shrunk enough to repay the CPU time. */
+  public boolean isWorthwhile() {
+    return worthwhile;
   }
 
   /** The bits that pad each of {@code records} to whole bytes must be 0. */
@@ -107,6 +111,18 @@ public final class PageCompressor {
           "The %d decompressed records of a page lack checksum=%x".formatted(count, checksum));
     }
     return records;
+  }
+
+  /** Returns the fingerprint and the fields of {@code layout}, of which wide ones are divided. */
+  private static List<FieldGroup.Field> listFields(RecordLayout layout) {
+    List<FieldGroup.Field> fields = new ArrayList<>();
+    int offset = 0;
+    for (int end : layout.offsets()) {
+      for (; offset < end; offset += fields.getLast().bits()) {
+        fields.add(new FieldGroup.Field(offset, Math.min(GroupPlanner.MAX_FIELD_BITS, end - offset)));
+      }
+    }
+    return fields;
   }
 
   private static int computeBatchSize(int count) {

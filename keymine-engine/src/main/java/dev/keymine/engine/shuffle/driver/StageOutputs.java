@@ -27,12 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class StageOutputs {
   /** A holder's stream must have this many of the smallest compressed blocks to repay its plan. */
-  private static final int MIN_COMPRESSED_BLOCK_COUNT = 256;
+  private static final int MIN_COMPRESSED_BLOCK_COUNT = 192;
 
   private final ClusterSession session;
   private final List<StreamPlan> streams;
   private final Supplier<@Nullable RecordLayout> choosePartialLayout;
-  private final long minCompressedBytes;
+  private final long minCompressedRowCount;
   private final long stageId;
   private final short[] rangeByBucket;
   private final List<String> relayIds;
@@ -55,11 +55,13 @@ final class StageOutputs {
     this.session = session;
     this.stageId = stageId;
     streams = plan.streams();
-    double holderBytes = plan.sumBytes() / session.placement.getSplitsByWorker().size();
-    minCompressedBytes =
-        holderBytes / streams.size() / MIN_COMPRESSED_BLOCK_COUNT
-                >= session.config.minCompressedBytes()
-            ? session.config.minCompressedBytes()
+    double holderRowCount =
+        plan.sumBytes()
+            / streams.stream().mapToDouble(stream -> stream.layout().getPlannedBytes()).sum()
+            / session.placement.getSplitsByWorker().size();
+    minCompressedRowCount =
+        holderRowCount / MIN_COMPRESSED_BLOCK_COUNT >= session.config.minCompressedRowCount()
+            ? session.config.minCompressedRowCount()
             : PullSlice.UNCOMPRESSED;
     choosePartialLayout = plan.choosePartialLayout();
     relayIds = session.stages.planRelays(plan.reducerCount());
@@ -187,7 +189,7 @@ final class StageOutputs {
             (long) task.bytes(),
             relayIds,
             partialLayout,
-            minCompressedBytes);
+            minCompressedRowCount);
     LoadTask.Reply reply = session.client.call(workerId, request);
     session.placement.speeds.recordPulls(
         IntStream.range(0, outputs.size())

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param relayIds the workers of the relay grid, or none to call the holders directly
  * @param partialLayout if present, the fields of the only stream that are pulled now. The reducer
  *     may fetch the others while it keeps the task.
- * @param minCompressedBytes as in {@link PullSlice}, for the slices of other workers
+ * @param minCompressedRowCount as in {@link PullSlice}, for the slices of other workers
  */
 public record LoadTask(
     JobTag tag,
@@ -28,7 +28,7 @@ public record LoadTask(
     long plannedBytes,
     List<String> relayIds,
     @Nullable RecordLayout partialLayout,
-    long minCompressedBytes)
+    long minCompressedRowCount)
     implements Request<LoadTask.Reply> {
 
   public record Output(String holderId, long outputId) {}

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param layout if present, the fields of the only stream that are sent. It does not change the
  *     records of a page, nor their order.
  * @param recordIndexes if present, the only records of the page that are sent
- * @param minCompressedBytes the holder may compress a block of this size, unless it is {@link
+ * @param minCompressedRowCount the holder may compress a block of this many records, unless it is {@link
  *     #UNCOMPRESSED}
  */
 public record PullSlice(
@@ -29,7 +29,7 @@ public record PullSlice(
     int firstRun,
     @Nullable RecordLayout layout,
     int @Nullable [] recordIndexes,
-    long minCompressedBytes)
+    long minCompressedRowCount)
     implements Request<PullSlice.Page>, RelayRouter.Payload, BulkRequest {
 
   public static final long UNCOMPRESSED = Long.MAX_VALUE;

@@ -67,13 +67,13 @@ final class SlicePacker {
   /** {@code stored} is what the runs hold for the page of {@code request}. */
   PullSlice.Block packBlock(int streamIndex, ByteSlice stored, PullSlice request) {
     ByteSlice records = packRecords(stored, request.layout(), request.recordIndexes());
-    if (records.length() >= request.minCompressedBytes()) {
-      RecordLayout fields = Objects.requireNonNullElse(request.layout(), layout);
+    RecordLayout fields = Objects.requireNonNullElse(request.layout(), layout);
+    if (records.length() / fields.getByteCount() >= request.minCompressedRowCount()) {
       PageCompressor compressor =
           compressors.computeIfAbsent(
               Arrays.toString(fields.columnIndexes()),
-              _ -> PageCompressor.planCompressor(fields, records));
-      ByteSlice compressed = compressor.isPlain() ? records : compressor.compressPage(records);
+              _ -> new PageCompressor(fields, records));
+      ByteSlice compressed = compressor.isWorthwhile() ? compressor.compressPage(records) : records;
       if (compressed.length() < records.length()) {
         return new PullSlice.Block(streamIndex, compressed, /* compressed= */ true);
       }

@@ -85,7 +85,7 @@ final class TaskLoader {
               /* recordIndexes= */ null,
               output.holderId().equals(workerId)
                   ? PullSlice.UNCOMPRESSED
-                  : request.minCompressedBytes());
+                  : request.minCompressedRowCount());
       PullSlice.Page page = pullPage(output.holderId(), pull);
       for (PullSlice.Block block : page.blocks()) {
         bytes += block.records().length();

@@ -33,7 +33,7 @@ class PageCompressorTest {
               .toArray();
       long kindSeed = source.nextLong();
       PageCompressor compressor =
-          PageCompressor.planCompressor(
+          new PageCompressor(
               createLayout(bits),
               packRecords(bits, drawColumns(source, kindSeed, bits, maxRowCount)));
       ByteSlice records =
@@ -87,8 +87,8 @@ class PageCompressorTest {
     long[][] columns = {createColumn(_ -> random.nextLong()), createColumn(_ -> random.nextLong())};
 
     assertThat(
-            PageCompressor.planCompressor(createLayout(bits), packRecords(bits, columns)).isPlain())
-        .isTrue();
+            new PageCompressor(createLayout(bits), packRecords(bits, columns)).isWorthwhile())
+        .isFalse();
   }
 
   @Test
@@ -96,7 +96,7 @@ class PageCompressorTest {
     int[] bits = {20};
     ByteSlice records = packRecords(bits, new long[][] {createColumn(_ -> random.nextLong())});
     ByteSlice page =
-        PageCompressor.planCompressor(createLayout(bits), records).compressPage(records);
+        new PageCompressor(createLayout(bits), records).compressPage(records);
     page.data()[page.length() / 2] ^= 1;
 
     assertThatThrownBy(() -> PageCompressor.decompressPage(page)).hasMessageContaining("checksum");
@@ -108,7 +108,8 @@ class PageCompressorTest {
     Arrays.fill(bits, codeBits);
     ByteSlice records = packRecords(bits, columns);
     ByteSlice page =
-        PageCompressor.planCompressor(createLayout(bits), records).compressPage(records);
+        new PageCompressor(createLayout(bits), records).compressPage(records);
+    assertThat(new PageCompressor(createLayout(bits), records).isWorthwhile()).isTrue();
     return (double) page.length() * Byte.SIZE / ROW_COUNT;
   }
 

@@ -70,6 +70,36 @@ class RowCopyCacheTest {
   }
 
   @Test
+  void sendsSomeFieldsOfSomeRecordsFromReferencesAndFromRecords() {
+    for (int seed = 0; seed < 100; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int[] bits = random.ints(random.nextInt(1, 30), 0, 57).toArray();
+      RecordLayout whole = RecordLayout.create(0, IntStream.range(0, bits.length).toArray(), bits);
+      RecordLayout fields = whole.selectColumns(_ -> random.nextBoolean());
+      int[] indexes = random.ints(20, 0, CHUNK_COUNT * CHUNK_ROW_COUNT).toArray();
+      StageOutput reader = createOutput();
+      long[][] rows =
+          cache.copyRows("encoding " + seed, whole, CHUNKS, reader, new SequentialCompute());
+
+      int size = fields.getByteCount();
+      byte[] all = packChunks(fields).data();
+      byte[] expected = new byte[indexes.length * size];
+      for (int i = 0; i < indexes.length; i++) {
+        System.arraycopy(all, indexes[i] * size, expected, i * size, size);
+      }
+
+      for (SlicePacker packer :
+          List.of(new SlicePacker(whole), new SlicePacker(whole, whole, rows))) {
+        ByteSlice records = packer.packRecords(packChunks(packer.storedLayout), fields, indexes);
+        assertThat(Arrays.copyOf(records.data(), records.length()))
+            .as("seed %d", seed)
+            .isEqualTo(expected);
+      }
+      reader.close();
+    }
+  }
+
+  @Test
   void findsNoProjectionForColumnsInAnotherOrder() {
     RecordLayout source = RecordLayout.create(0, new int[] {0, 1}, new int[] {8, 8});
 
