@@ -21,12 +21,6 @@ final class BitStream {
   private static final int BIT_LENGTH_BITS = 6;
   private static final int PREFIX_LENGTH_BITS = 4;
 
-  /** The prefix length of a bit length that no number of the list has. */
-  private static final int UNUSED = (1 << PREFIX_LENGTH_BITS) - 1;
-
-  /** Equal neighbors go to different counters, so that their increments overlap. */
-  private static final int HISTOGRAM_COUNT = 4;
-
   /** The codes of a list are in this many runs, which a reader follows side by side. */
   private static final int RUN_COUNT = 3;
 
@@ -39,7 +33,6 @@ final class BitStream {
   private long position;
 
   // By bit length.
-  private final int[] counts = new int[HISTOGRAM_COUNT * Long.SIZE];
   private final int[] prefixLengths = new int[Long.SIZE];
   private final int[] prefixes = new int[Long.SIZE];
 
@@ -107,8 +100,8 @@ final class BitStream {
 
   /** {@code count} is positive, and each number has at most {@link #MAX_NUMBER_BITS}. */
   void writeNumbers(long[] numbers, int count) {
-    int end = countBitLengths(numbers, count);
-    choosePrefixLengths(end, count);
+    int end = findLengthEnd(numbers, count);
+    choosePrefixLengths(numbers, count, end);
     writeValue(end, BIT_LENGTH_BITS);
     for (int length = 0; length < end; length++) {
       writeValue(prefixLengths[length], PREFIX_LENGTH_BITS);
@@ -142,7 +135,7 @@ final class BitStream {
     assignPrefixes(end);
     for (int length = 0; length < end; length++) {
       int prefixBits = prefixLengths[length];
-      for (int i = prefixes[length]; prefixBits != UNUSED && i < TABLE_SIZE; i += 1 << prefixBits) {
+      for (int i = prefixes[length]; i < TABLE_SIZE; i += 1 << prefixBits) {
         entries[i] = length << 16 | createEntry(length);
       }
     }
@@ -159,50 +152,47 @@ final class BitStream {
   }
 
   /** Returns one more than the largest bit length. */
-  private int countBitLengths(long[] numbers, int count) {
-    int[] target = counts;
-    Arrays.fill(target, 0);
+  private static int findLengthEnd(long[] numbers, int count) {
+    long union = 0;
     for (int i = 0; i < count; i++) {
-      target[(countBits(numbers[i]) | i << BIT_LENGTH_BITS) & (target.length - 1)]++;
+      union |= numbers[i];
     }
-
-    int end = 0;
-    for (int length = 0; length <= MAX_NUMBER_BITS; length++) {
-      for (int i = 1; i < HISTOGRAM_COUNT; i++) {
-        target[length] += target[i * Long.SIZE + length];
-      }
-      end = target[length] > 0 ? length + 1 : end;
-    }
-    return end;
+    return countBits(union) + 1;
   }
 
-  /** Rounds each share of the table down to a power of two, and doubles the best while some fit. */
-  private void choosePrefixLengths(int end, int count) {
+  /**
+   * Gives each bit length its share of the table, by a sample and rounded down to a power of two.
+   * The shares that have lost the most are then doubled, as far as they fit.
+   */
+  private void choosePrefixLengths(long[] numbers, int count, int end) {
+    int[] shares = new int[Long.SIZE];
+    int stride = Math.ceilDiv(count, TABLE_SIZE) | 1;
+    for (int i = 0; i < count; i += stride) {
+      shares[countBits(numbers[i])]++;
+    }
+
+    int sampleSize = Math.ceilDiv(count, stride);
     int freeCount = TABLE_SIZE;
     for (int length = 0; length < end; length++) {
-      int share = 1 + (int) ((long) counts[length] * (TABLE_SIZE - end) / count);
-      prefixLengths[length] = counts[length] == 0 ? UNUSED : MAX_PREFIX_BITS + 1 - countBits(share);
+      shares[length] = 1 + shares[length] * (TABLE_SIZE - end) / sampleSize;
+      prefixLengths[length] = MAX_PREFIX_BITS + 1 - countBits(shares[length]);
       freeCount -= TABLE_SIZE >>> prefixLengths[length];
     }
 
-    while (freeCount > 0) {
-      int best = -1;
-      long bestGain = 0;
+    for (int eighths = 14; eighths >= 0 && freeCount > 0; eighths -= 2) {
       for (int length = 0; length < end; length++) {
-        long gain = (long) counts[length] << prefixLengths[length];
-        if (gain > bestGain && TABLE_SIZE >>> prefixLengths[length] <= freeCount) {
-          best = length;
-          bestGain = gain;
+        int size = TABLE_SIZE >>> prefixLengths[length];
+        if (size <= freeCount && 8 * (shares[length] - 1) >= eighths * size) {
+          freeCount -= size;
+          prefixLengths[length]--;
         }
       }
-      // The free entries are a multiple of the smallest share, so one always fits.
-      freeCount -= TABLE_SIZE >>> prefixLengths[best]--;
     }
   }
 
   /** Assigns the canonical prefixes, each with its first bit lowest. */
   private void assignPrefixes(int end) {
-    int[] starts = new int[UNUSED + 2];
+    int[] starts = new int[MAX_PREFIX_BITS + 2];
     for (int length = 0; length < end; length++) {
       starts[prefixLengths[length] + 1] += TABLE_SIZE >>> prefixLengths[length];
     }

@@ -119,7 +119,8 @@ public final class PageCompressor {
     int offset = 0;
     for (int end : layout.offsets()) {
       for (; offset < end; offset += fields.getLast().bits()) {
-        fields.add(new FieldGroup.Field(offset, Math.min(GroupPlanner.MAX_FIELD_BITS, end - offset)));
+        fields.add(
+            new FieldGroup.Field(offset, Math.min(GroupPlanner.MAX_FIELD_BITS, end - offset)));
       }
     }
     return fields;

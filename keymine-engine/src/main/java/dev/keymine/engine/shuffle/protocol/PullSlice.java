@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param layout if present, the fields of the only stream that are sent. It does not change the
  *     records of a page, nor their order.
  * @param recordIndexes if present, the only records of the page that are sent
- * @param minCompressedRowCount the holder may compress a block of this many records, unless it is {@link
- *     #UNCOMPRESSED}
+ * @param minCompressedRowCount the holder may compress a block of this many records, unless it is
+ *     {@link #UNCOMPRESSED}
  */
 public record PullSlice(
     JobTag tag,

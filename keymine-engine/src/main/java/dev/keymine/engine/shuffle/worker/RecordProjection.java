@@ -13,11 +13,15 @@ import org.jspecify.annotations.Nullable;
 final class RecordProjection {
   final int recordBytes;
 
-  /** By word of a row, the bits that a record has. */
+  /** By word of a row, the bits that a record has. The last is not 0. */
   private final long[] masks;
+
+  /** The first words of a row that a record has whole. Most partial records are such a prefix. */
+  private final int copiedWordCount;
 
   private RecordProjection(long[] masks, int recordBytes) {
     this.masks = masks;
+    copiedWordCount = (int) Arrays.stream(masks).takeWhile(mask -> mask == -1).count();
     this.recordBytes = recordBytes;
   }
 
@@ -37,8 +41,7 @@ final class RecordProjection {
       }
     }
     return field == records.columnIndexes().length && records.offsets()[0] == 0
-        ? new RecordProjection(
-            Arrays.copyOf(bits.toLongArray(), rows.getWordCount()), records.getByteCount())
+        ? new RecordProjection(bits.toLongArray(), records.getByteCount())
         : null;
   }
 
@@ -56,11 +59,15 @@ final class RecordProjection {
 
   /** The last word that is written overlaps the next record, or the padding. */
   void packRecord(long[] rows, int rowOffset, byte[] target, int targetOffset) {
-    int position = targetOffset;
+    for (int w = 0; w < copiedWordCount; w++) {
+      Words.set(target, targetOffset + w * Long.BYTES, rows[rowOffset + w]);
+    }
+
+    int position = targetOffset + copiedWordCount * Long.BYTES;
     long pending = 0;
     int pendingBits = 0;
 
-    for (int w = 0; w < masks.length; w++) {
+    for (int w = copiedWordCount; w < masks.length; w++) {
       long bits = Long.compress(rows[rowOffset + w], masks[w]);
       int totalBits = pendingBits + Long.bitCount(masks[w]);
       pending |= bits << pendingBits;

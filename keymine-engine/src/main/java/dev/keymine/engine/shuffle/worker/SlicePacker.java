@@ -71,8 +71,7 @@ final class SlicePacker {
     if (records.length() / fields.getByteCount() >= request.minCompressedRowCount()) {
       PageCompressor compressor =
           compressors.computeIfAbsent(
-              Arrays.toString(fields.columnIndexes()),
-              _ -> new PageCompressor(fields, records));
+              Arrays.toString(fields.columnIndexes()), _ -> new PageCompressor(fields, records));
       ByteSlice compressed = compressor.isWorthwhile() ? compressor.compressPage(records) : records;
       if (compressed.length() < records.length()) {
         return new PullSlice.Block(streamIndex, compressed, /* compressed= */ true);

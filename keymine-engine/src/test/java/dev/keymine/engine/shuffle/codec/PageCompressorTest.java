@@ -86,8 +86,7 @@ class PageCompressorTest {
     int[] bits = {20, 33};
     long[][] columns = {createColumn(_ -> random.nextLong()), createColumn(_ -> random.nextLong())};
 
-    assertThat(
-            new PageCompressor(createLayout(bits), packRecords(bits, columns)).isWorthwhile())
+    assertThat(new PageCompressor(createLayout(bits), packRecords(bits, columns)).isWorthwhile())
         .isFalse();
   }
 
@@ -95,8 +94,7 @@ class PageCompressorTest {
   void refusesAPageWithAChangedCode() {
     int[] bits = {20};
     ByteSlice records = packRecords(bits, new long[][] {createColumn(_ -> random.nextLong())});
-    ByteSlice page =
-        new PageCompressor(createLayout(bits), records).compressPage(records);
+    ByteSlice page = new PageCompressor(createLayout(bits), records).compressPage(records);
     page.data()[page.length() / 2] ^= 1;
 
     assertThatThrownBy(() -> PageCompressor.decompressPage(page)).hasMessageContaining("checksum");
@@ -107,8 +105,7 @@ class PageCompressorTest {
     int[] bits = new int[columns.length];
     Arrays.fill(bits, codeBits);
     ByteSlice records = packRecords(bits, columns);
-    ByteSlice page =
-        new PageCompressor(createLayout(bits), records).compressPage(records);
+    ByteSlice page = new PageCompressor(createLayout(bits), records).compressPage(records);
     assertThat(new PageCompressor(createLayout(bits), records).isWorthwhile()).isTrue();
     return (double) page.length() * Byte.SIZE / ROW_COUNT;
   }
