@@ -52,12 +52,29 @@ Why both runs with 16 writers succeeded after about a minute is not known. The l
 shard with equal chance, and an attempt succeeds with a probability of 2^-writers.
 
 Not built: on PostgreSQL, a lock request that is only queued already stops new writers. If `pg_locks` shows the same holders, none of them prepared, before a shard's snapshot and after those of all shards, no transaction
-was half committed, and the blocked writers are harmless. That proof needs every way past the queue excluded: a write directly to a partition, a waiter for a stronger lock, and the deadlock detector's reordering.
+was half committed, and the blocked writers are harmless. That proof needs every way past the queue excluded: a write directly to a partition, a waiter for a stronger lock, and the deadlock detector's reordering. `pg_locks` can exclude the last only if no role has a shorter `deadlock_timeout`, which a session cannot see for certain.
 
 ## Speed
 
-[Performance](../docs/performance.md#database-shards) has the figures. On PostgreSQL, Keymine used 21 s of CPU for 10 million rows, and 16 s for the same rows as CSV, so the gain is on the server's side or from overlap, and small.
-MySQL is 13% slower than an export. Without TLS it took 10.2 s instead of 10.8 s. Its profile is flat: LZ4 compression has 13% of the samples, and the driver's field lookup 7%.
+[Performance](../docs/performance.md#database-shards) has the figures. The first version read 10 million rows from MySQL in 26.4 s, against 21.1 s for an export and its profile. The server used 25 CPU seconds in both, and Keymine 48 against 16.
+Three changes were timed only together, and gave 19.1 s, with 32 CPU seconds in Keymine and 21 in the server. The shares are those of the first version's samples.
+
+| Cost | Share | Change |
+|---|---|---|
+| LZ4 on lengths of 4 bytes, numbers of 8, and weights of twice the text's size | 18% | Spool version 2 packs lengths and numbers as differences from their minimum, and compresses only text |
+| The driver's getters, `BigDecimal`, and dates as text | About 25% | `MySqlRow` decodes the driver's packets. It reads three fields of the driver by reflection, and fails if one is absent or a row's fields do not fill its packet |
+| `WEIGHT_STRING` for every value | Not separated | The server omits it for ASCII, whose key the worker computes |
+
+PostgreSQL went from 15.0 s (one run) to 13.8 s (13.7-14.8) with the new spool, against 13.9 s for the export. Storing no length for a number that is not NULL gave 13.3 s against 13.5 s, so the two remain equal within the noise.
+The server needs 2.7 s for a binary `COPY` of a quarter of the rows, and 3.7 s for CSV; writing and reading the spool uses up that gain.
+
+## Collations in conditions and joins
+
+A job runs without the server, so it cannot ask for the weights of a literal, and a join would print weights as its values. The key is therefore text: each weight becomes a character that has it, or its digits in angle quotes.
+That mapping is injective, so equality stays the server's whatever the table holds. The table comes from two queries: the first 1,792 code points, and all pairs of ASCII characters, which exclude contractions.
+Only collations without the rules of a language are folded, since a contraction of three characters would pass the pairs. The key of a printable ASCII literal is then its lower case.
+
+Not built: storing the table in the snapshot, which would admit other literals, and an order, which the keys no longer have.
 
 ## Not tested
 

@@ -34,6 +34,10 @@ In one process, a join takes 3.6 times as long as in DuckDB ([figures](../docs/p
 compiler and the collector have 26%, the senders' tables 18%, the reducers' 13%, partitioning 11%, and the snapshot's own scan 11%. A path for 64-bit
 integers was not tried.
 
+A local join of 5 million x 500,000 rows took 3.8 s (3.5-4.5) in release 0.4.0 on 3 loaded cores, against 0.45 s in DuckDB. The launcher gave it the options and the startup cache of a client, so it mostly
+ran cold code. With those of a profile, and two joins in their training, it takes 2.0 s (2.0-2.4). It also computed the large file's checksum three times; [once](listings.md#a-listing-of-37-million-rows) made no measurable
+difference in single runs. The target of three times DuckDB's time is 1.35 s, and a join of the small table with itself, on a column of 20 values, takes 0.63 s. The JVM has 32% of the samples, the interpreter 13%, and no Java method over 3%.
+
 ## Finding inclusions
 
 All columns go through one shuffle, and a reducer adds each value to every pair of columns that have it. The cost does not grow with the number of

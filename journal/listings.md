@@ -66,9 +66,37 @@ The compilers still take a third of the CPU time.
 **No fixed limit on a cluster.** Delivery and replication already streamed, so the limit of 2 GiB only protected the disks. It is now a third of the driver's free
 space, which still refuses a hopeless listing from its counts, before any value is read.
 
+## A listing of 3.7 million rows
+
+Deduplication lists millions of rows. Release 0.4.0 took 33.2 s (32.8-37.9) and 53 CPU seconds for 3.7 million of 5 million Parquet rows with 20 columns, on 3 cores of a loaded machine. DuckDB took 3.3 s.
+The stored listing has 1.07 GB. The steps below are cumulative, one or two runs each, and equal runs differed by up to 15%.
+
+| Step | Seconds | CPU seconds |
+|---|---|---|
+| Sort runs in one array, on a compute thread. Workers copy values without an object for each. The client encodes Parquet pages itself, from blocks of rows, in parallel | 17.4 | 33 |
+| Workers copy a column in one loop and reply with blocks. One batch is read while the one before is sorted. A pipe replaces the temporary file. No `ByteBuffer` or stream lock for a record | 13.5 | 30 |
+| `ChecksumCache`: the six later passes over the file verify only the blocks that they decode | 13.4 | 31 |
+| One Zstandard context and page buffer for a block, blocks of 1 MiB, and a larger listing in the training of the startup cache | 12.1 | 28 |
+| Not kept, since the options are shared with small profiles: huge pages; and also a young generation of 1.5 GB | 11.4; 10.9 | 26 |
+
+The checksum had 9% of the samples, so the cache was expected to save 2 s. It removed those samples, and that one run showed no gain.
+The CRCs alone would miss an edit with a probability of 2^-32 for each block, so the key also has the inode's change time, which no program can reset.
+
+The final series has 13.5 s (11.8-14.8), 4.1 times DuckDB's time, or 3.2 times if DuckDB orders its rows by group too. The target was 3. Schema and rows equal those of 0.4.0, and the file has 123 MB instead of 126.
+
+| Phase of a run of 11.5 s | Seconds | Busy cores of 3 |
+|---|---|---|
+| Start, scan, encode, count | 2.0 | 2.3 |
+| Find the groups' rows, sort them, choose the rows to keep | 2.5 | 1.7 |
+| Read the values, sort the runs | 3.5 | 2.7 |
+| Merge, encode, compress | 3.5 | 2.7 |
+
+The profile is flat: the JVM's compilers and collector have 15%, the kernel 12%, Zstandard 11%, and no Java method over 4%. Each byte is copied about 16 times between the decoded column and the page,
+in rows of 290 bytes of which 80 are lengths. The next step is to keep the values in columns, with their dictionaries, from the workers to the pages, which needs a new version of the stored listing.
+
 ## Not solved
 
 - Stored listings are not compressed: 680 bytes a row for a table of 60 in Parquet.
 - One CSV file is read again on one thread, because a split does not know its first row. Through the API, a check or a listing of CSV is 2.5 times slower than of Parquet.
-- The driver sorts on one thread, at about 10 microseconds a row, and `--limit` still sorts the positions of all groups.
+- All values still pass through the driver, which merges them on one thread, and `--limit` still sorts the positions of all groups.
 - Lists and maps are omitted from listings.

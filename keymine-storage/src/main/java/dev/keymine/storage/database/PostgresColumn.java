@@ -1,5 +1,6 @@
 package dev.keymine.storage.database;
 
+import dev.keymine.common.BigEndian;
 import dev.keymine.storage.database.TableLayout.Column;
 import dev.keymine.storage.spi.Collation;
 import dev.keymine.storage.spi.DataType;
@@ -207,8 +208,8 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
           writer.addLong(
               index,
               switch (length) {
-                case Long.BYTES -> row.getLong(start);
-                case Integer.BYTES -> row.getInt(start);
+                case Long.BYTES -> BigEndian.getLong(row.array(), start);
+                case Integer.BYTES -> BigEndian.getInt(row.array(), start);
                 case Short.BYTES -> row.getShort(start);
                 default -> row.get(start);
               });
@@ -224,14 +225,14 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
         }
       }
       case DATE -> {
-        int days = row.getInt(start);
+        int days = BigEndian.getInt(row.array(), start);
         if (days == Integer.MAX_VALUE || days == Integer.MIN_VALUE) {
           writer.addSpecialValue(index, formatInfinity(days));
         } else {
           writer.addLong(index, days + EPOCH_DAY);
         }
       }
-      case TIMESTAMP -> convertTimestamp(row.getLong(start), index, writer);
+      case TIMESTAMP -> convertTimestamp(BigEndian.getLong(row.array(), start), index, writer);
       case INTERVAL -> convertInterval(row, start, index, writer);
       case BYTES, KEYED_TEXT -> writer.addBytes(index, row.array(), start, length);
     }
@@ -277,7 +278,7 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
     BigInteger microseconds =
         BigInteger.valueOf((long) months * DAYS_PER_MONTH + row.getInt(start + Long.BYTES))
             .multiply(BigInteger.valueOf(MICROSECONDS_PER_DAY))
-            .add(BigInteger.valueOf(row.getLong(start)));
+            .add(BigInteger.valueOf(BigEndian.getLong(row.array(), start)));
     if (microseconds.bitLength() < Long.SIZE) {
       writer.addLong(index, microseconds.longValue());
     } else {

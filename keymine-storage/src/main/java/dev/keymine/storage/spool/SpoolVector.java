@@ -14,9 +14,9 @@ import java.util.Arrays;
 
 /**
  * The values of one column in one block. It is stored as {@link #PACKED}, or 0 if it has no rows,
- * and the size of the rest. That has each row's length, or -1 for NULL, and then the numbers, or
- * the size of the values and their LZ4 block. Lengths and numbers are packed: their minimum, a
- * width in bytes, and their little-endian differences from the minimum.
+ * and the size of the rest. That has each row's length, -1 for NULL or 0 for a number, and then the
+ * numbers, or the size of the values and their LZ4 block. Lengths and numbers are packed: their
+ * minimum, a width in bytes, and their little-endian differences from the minimum.
  *
  * <p>In version 1, a vector starts with its uncompressed size, and the rest is one LZ4 block of
  * lengths of 4 bytes and the values. A number has 8 bytes there, also if it is NULL.
@@ -29,11 +29,15 @@ final class SpoolVector {
   private static final int INITIAL_CAPACITY = 256;
 
   private final boolean isFixedWidth;
+
+  /** For numbers, only a NULL sets its element, which saves half of the stores. */
   private long[] lengths = new long[INITIAL_CAPACITY];
+
   private long[] numbers;
   private byte[] data = new byte[INITIAL_CAPACITY];
   private int rowCount;
   private int dataBytes;
+  private boolean hasNull;
 
   SpoolVector(boolean isFixedWidth) {
     this.isFixedWidth = isFixedWidth;
@@ -45,7 +49,9 @@ final class SpoolVector {
   }
 
   void addNull() {
-    int rowIndex = addRow(-1);
+    int rowIndex = addRow();
+    lengths[rowIndex] = -1;
+    hasNull = true;
     if (isFixedWidth) {
       // Does not widen the range of the numbers.
       numbers[rowIndex] = numbers[Math.max(0, rowIndex - 1)];
@@ -53,12 +59,13 @@ final class SpoolVector {
   }
 
   void addLong(long value) {
-    int rowIndex = addRow(Long.BYTES);
+    int rowIndex = addRow();
     numbers[rowIndex] = value;
   }
 
   void addBytes(byte[] source, int start, int length) {
-    var _ = addRow(length);
+    int rowIndex = addRow();
+    lengths[rowIndex] = length;
     if (length > data.length - dataBytes) {
       data = Arrays.copyOf(data, Math.max(2 * data.length, dataBytes + length));
     }
@@ -73,12 +80,11 @@ final class SpoolVector {
     }
   }
 
-  private int addRow(int length) {
+  private int addRow() {
     if (rowCount == lengths.length) {
       lengths = Arrays.copyOf(lengths, 2 * rowCount);
       numbers = Arrays.copyOf(numbers, 2 * numbers.length);
     }
-    lengths[rowCount] = length;
     return rowCount++;
   }
 
@@ -88,10 +94,10 @@ final class SpoolVector {
       output.writeLong(0);
       return;
     }
-    byte[] packedLengths = packNumbers(lengths);
+    byte[] packedLengths = packNumbers(lengths, isFixedWidth && !hasNull ? 1 : rowCount);
     byte[] values =
         isFixedWidth
-            ? packNumbers(numbers)
+            ? packNumbers(numbers, rowCount)
             : new byte[Integer.BYTES + compressor.maxCompressedLength(dataBytes)];
     int valueBytes = values.length;
     if (!isFixedWidth) {
@@ -105,23 +111,27 @@ final class SpoolVector {
     output.writeInt(packedLengths.length + valueBytes);
     output.write(packedLengths);
     output.write(values, 0, valueBytes);
+    if (hasNull) {
+      Arrays.fill(lengths, 0, rowCount, 0);
+    }
+    hasNull = false;
     rowCount = 0;
     dataBytes = 0;
   }
 
   /** The result ends with a word of padding, so that each number is written and read as one. */
-  private byte[] packNumbers(long[] source) {
+  private static byte[] packNumbers(long[] source, int count) {
     long min = source[0];
     long max = min;
-    for (int i = 1; i < rowCount; i++) {
+    for (int i = 1; i < count; i++) {
       min = Math.min(min, source[i]);
       max = Math.max(max, source[i]);
     }
     int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(max - min), Byte.SIZE);
-    byte[] packed = new byte[measurePacked(width, rowCount)];
+    byte[] packed = new byte[measurePacked(width, count)];
     LONGS.set(packed, 0, min);
     packed[Long.BYTES] = (byte) width;
-    for (int i = 0; i < rowCount && width > 0; i++) {
+    for (int i = 0; i < count && width > 0; i++) {
       LONGS.set(packed, PACKED_HEADER_BYTES + i * width, source[i] - min);
     }
     return packed;
@@ -156,8 +166,17 @@ final class SpoolVector {
     byte[] source = block.array();
     int start = offset + 2 * Integer.BYTES;
     int end = skipVector(block, offset);
-    int[] lengths = new int[rowCount];
     long[] numbers = new long[rowCount];
+    boolean hasOnlyNumbers =
+        isFixedWidth
+            && block.getInt(offset) == PACKED
+            && source[start + Long.BYTES] == 0
+            && (long) LONGS.get(source, start) >= 0;
+    if (hasOnlyNumbers) {
+      var _ = unpackNumbers(source, start + measurePacked(0, rowCount), numbers);
+      return new ColumnValues.Longs(numbers, null);
+    }
+    int[] lengths = new int[rowCount];
     if (block.getInt(offset) != PACKED) {
       byte[] raw = decompressBytes(source, start, end, block.getInt(offset));
       ByteBuffer buffer = ByteBuffer.wrap(raw).order(ByteOrder.LITTLE_ENDIAN);
