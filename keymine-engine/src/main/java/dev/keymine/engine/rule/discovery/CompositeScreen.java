@@ -1,43 +1,45 @@
 package dev.keymine.engine.rule.discovery;
 
 import dev.keymine.common.Compute;
+import dev.keymine.engine.rule.discovery.ExtensionScreen.Candidate;
 import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Evidence;
 import dev.keymine.lattice.RealRule;
 import dev.keymine.lattice.RealRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Screens the left-hand sides level by level, for rules that improve on each of their subsets. */
+/**
+ * Lists the composite left-hand sides level by level, and screens the rules that could improve on
+ * each of their subsets. An LHS is an ascending array of <em>ranks</em>, which index {@link
+ * #columns}.
+ */
 final class CompositeScreen {
-  /** The most left-hand sides of one level: all triples of 85 columns. */
+  /** The most left-hand sides of a level with dependencies: all triples of 85 columns. */
   private static final int MAX_LHS_COUNT = 100_000;
 
-  /** A level of keys alone has at most one LHS for this many values of the table, or this many. */
-  private static final int VALUES_PER_KEY_LHS = 256;
-
-  private static final int MIN_KEY_LHS_LIMIT = 8192;
-
-  /** This fraction of the sampled rows has enough pairs for an LHS with few values. */
-  private static final int HEAD_DIVISOR = 8;
-
-  /** The most rates of one level, which take 4 bytes each. */
+  /** The most rates of all pairs of columns, which take 4 bytes each. */
   private static final int MAX_RATE_COUNT = 1 << 22;
 
-  /** Fewer pairs cannot make any rule real. */
-  private static final int MIN_PAIR_COUNT = 6;
+  /** A level of keys alone reads one sampled row for each value of the table, within these limits. */
+  private static final long MIN_KEY_LEVEL_COST = 1 << 22;
 
-  /** A candidate has at most this share of the violations that each subset predicts. */
-  private static final double MAX_SCREENED_RATIO = 0.4;
+  private static final long MAX_KEY_LEVEL_COST = 1 << 28;
 
-  /** A subset that leaves a smaller share of the pairs in conflict needs no further column. */
-  private static final double MIN_SUBSET_RATE = 0.03;
+  /** A false key costs this many rows, and the share of all that has this many of its pairs. */
+  private static final int MIN_KEY_COST = 256;
+
+  private static final int REFUTING_PAIR_COUNT = 32;
+
+  /** The value counts of a key's columns, which are estimates, multiply to this share of its rows. */
+  private static final double MIN_CAPACITY_SHARE = 0.5;
+
+  private static final int PAIR_REPEAT_LIMIT = 1024;
 
   private final RuleJudge judge;
   private final SingleColumnSearch singles;
@@ -47,204 +49,301 @@ final class CompositeScreen {
   private final int[] columns;
 
   private final int[] rhsColumns;
+  private final RhsWitnesses witnesses;
+
+  /** By rank, the share of the pairs without a NULL that agree. */
   private final double[] agreeRates;
-  private Map<ColumnSet, LhsScreen.Outcome> lastLevel = new LinkedHashMap<>();
+
+  /** By rank, the column's values, divided by its share of the rows without a NULL. */
+  private final double[] capacities;
+
+  private final double maxCapacity;
+  private final Subset[] singleSubsets;
+
+  /** By the lower and the higher rank; null if no larger LHS contains the two. */
+  private final @Nullable Subset[][] pairSubsets;
+
+  /** One or two columns, and what they are known to determine. */
+  private record Subset(LhsScreen.Outcome outcome, ColumnSet closure) {}
+
+  private interface LhsVisitor {
+    /** {@code pairCount} estimates the pairs that agree. Returns whether to continue. */
+    boolean visitLhs(int[] ranks, double pairCount, boolean mayBeKey);
+  }
 
   /**
-   * A rule to test.
+   * The left-hand sides of one size.
    *
-   * @param pairCount the pairs of sampled rows that agree on its LHS
-   * @param violationRatio the pairs that violate it, plus one, divided by those that chance
-   *     predicts
+   * @param minPairCount those with fewer pairs by estimate are omitted
    */
-  record Candidate(Proposal rule, double pairCount, double violationRatio) {}
+  private record Level(int size, boolean hasDependencies, double minPairCount) {}
 
-  private record Screened(
-      ColumnSet lhs, LhsScreen.@Nullable Outcome outcome, List<Candidate> candidates) {}
-
-  CompositeScreen(RuleJudge judge, SingleColumnSearch singles, RowGroups rows, Compute compute) {
+  CompositeScreen(
+      RuleJudge judge, SingleColumnSearch singles, RowGroups rows, RuleSet rules, Compute compute) {
     this.judge = judge;
     this.singles = singles;
     this.compute = compute;
     rhsColumns =
         IntStream.range(0, judge.columnCount)
-            .filter(column -> singles.isRepresentative(column) && judge.getValueCount(column) > 1)
+            .filter(column ->
+                singles.isRepresentative(column) && singles.signatures.getLane(column) >= 0 && judge.getValueCount(column) > 1)
             .toArray();
-    int[] candidates = singles.listRepresentatives();
-    LhsScreen.Outcome[] outcomes = new LhsScreen.Outcome[judge.columnCount];
-    var _ =
-        compute.runWithStates(
-            candidates.length,
-            () -> new LhsScreen(judge.sample),
-            (screen, i) ->
-                outcomes[candidates[i]] =
-                    screen.screenLhs(rows, candidates[i], Integer.MAX_VALUE, rhsColumns));
-    agreeRates = new double[judge.columnCount];
-    for (int column : candidates) {
-      agreeRates[column] =
-          outcomes[column].pairCount() / rows.dropNulls(judge.sample.getIds(column)).countPairs();
-    }
     columns =
-        Arrays.stream(candidates)
+        Arrays.stream(singles.listRepresentatives())
             .boxed()
-            .sorted(Comparator.comparingDouble(column -> outcomes[column].pairCount()))
+            .sorted(Comparator.comparingDouble(column -> singles.getOutcome(column).pairCount()))
             .mapToInt(column -> column)
             .toArray();
-    for (int column : columns) {
-      lastLevel.put(judge.emptySet.with(column), outcomes[column]);
+    witnesses = compute.call(() -> new RhsWitnesses(judge.sample, rows, columns, rhsColumns));
+    agreeRates = new double[columns.length];
+    capacities = new double[columns.length];
+    singleSubsets = new Subset[columns.length];
+    for (int rank = 0; rank < columns.length; rank++) {
+      int column = columns[rank];
+      agreeRates[rank] = singles.computeAgreeRate(column);
+      capacities[rank] =
+          (double) judge.getValueCount(column) * judge.tableRowCount / judge.countNonNullRows(column);
+      singleSubsets[rank] =
+          new Subset(singles.getOutcome(column), rules.computeClosure(judge.emptySet.with(column)));
     }
+    maxCapacity = Arrays.stream(capacities).max().orElse(0);
+    pairSubsets = new Subset[columns.length][columns.length];
   }
 
   /**
-   * Returns the candidates of the next level, or null if it has too many left-hand sides.
-   *
-   * @param isLast whether no further level follows
+   * Returns the candidates with {@code lhsSize} columns, or null if there are too many left-hand
+   * sides. The sizes must be 2, 3 and so on.
    */
   @Nullable List<Candidate> screenLevel(
-      RowGroups rows, RuleSet rules, boolean includesDependencies, boolean isLast) {
-    List<ColumnSet> prefixes = List.copyOf(lastLevel.keySet());
-    Map<ColumnSet, ColumnSet> closures = new LinkedHashMap<>();
-    prefixes.forEach(prefix -> closures.put(prefix, rules.computeClosure(prefix)));
-    List<int[]> extensions = new ArrayList<>();
-    long lhsCount = 0;
-    int lhsLimit =
-        prefixes.isEmpty() || prefixes.getFirst().size() < RealRules.MAX_LEVEL
-            ? MAX_LHS_COUNT
-            : Math.clamp(
-                judge.tableRowCount * judge.columnCount / VALUES_PER_KEY_LHS,
-                MIN_KEY_LHS_LIMIT,
-                MAX_LHS_COUNT);
-    for (ColumnSet prefix : prefixes) {
-      extensions.add(listExtensions(prefix, closures));
-      lhsCount += extensions.getLast().length;
-      if (lhsCount > lhsLimit) {
-        return null;
-      }
-    }
-    if (!isLast && lhsCount * judge.columnCount > MAX_RATE_COUNT) {
+      int lhsSize, RowGroups rows, RuleSet rules, boolean includesDependencies) {
+    if (lhsSize == RealRules.MAX_LEVEL && !measurePairs(rows, rules)) {
       return null;
     }
-    List<List<Screened>> results = new ArrayList<>();
-    prefixes.forEach(_ -> results.add(new ArrayList<>()));
-    RowGroups headRows =
-        RowGroups.of(Arrays.copyOf(rows.rows(), rows.getRowCount() / HEAD_DIVISOR));
-    int[] comparedColumns = includesDependencies ? rhsColumns : new int[0];
+    Level level =
+        lhsSize <= RealRules.MAX_LEVEL
+            ? planLevel(lhsSize, includesDependencies && rhsColumns.length > 0)
+            : planKeyLevel(lhsSize, rows.getRowCount());
+    if (level == null) {
+      return null;
+    }
+    List<List<Candidate>> candidates = new ArrayList<>();
+    Arrays.stream(columns).forEach(_ -> candidates.add(new ArrayList<>()));
     var _ =
         compute.runWithStates(
-            prefixes.size(),
-            () -> new ExtensionScreen(judge.sample, rows, headRows, comparedColumns),
-            (screen, i) -> {
-              ColumnSet prefix = prefixes.get(i);
-              int[] prefixColumns = Arrays.stream(columns).filter(prefix::contains).toArray();
-              for (int column : extensions.get(i)) {
-                ColumnSet lhs = prefix.with(column);
-                LhsScreen.Outcome outcome = screen.screenLhs(prefixColumns, column);
-                results
-                    .get(i)
-                    .add(
-                        new Screened(
-                            lhs,
-                            !isLast && outcome.pairCount() >= MIN_PAIR_COUNT ? outcome : null,
-                            listCandidates(lhs, outcome, rows.getRowCount(), closures)));
-              }
-            });
-    lastLevel = new LinkedHashMap<>();
-    List<Candidate> candidates = new ArrayList<>();
-    for (Screened screened : results.stream().flatMap(List::stream).toList()) {
-      if (screened.outcome != null) {
-        lastLevel.put(screened.lhs, screened.outcome);
-      }
-      candidates.addAll(screened.candidates);
-    }
-    return candidates;
+            columns.length,
+            () -> new ExtensionScreen(judge, singles, rows.getRowCount(), lhsSize),
+            (screen, rank) -> screenColumn(level, rank, rows, screen, candidates.get(rank)));
+    return candidates.stream().flatMap(List::stream).toList();
   }
 
-  /** Returns the later columns with which no column of the LHS follows from the others. */
-  private int[] listExtensions(ColumnSet prefix, Map<ColumnSet, ColumnSet> closures) {
-    IntStream.Builder extensions = IntStream.builder();
-    int[] prefixColumns = prefix.toArray();
-    for (int i = columns.length - 1; !prefix.contains(columns[i]); i--) {
-      ColumnSet lhs = prefix.with(columns[i]);
-      boolean isOpen = !Objects.requireNonNull(closures.get(prefix)).contains(columns[i]);
-      for (int j = 0; j < prefixColumns.length && isOpen; j++) {
-        ColumnSet closure = closures.get(lhs.without(prefixColumns[j]));
-        isOpen = closure != null && !closure.contains(prefixColumns[j]);
-      }
-      if (isOpen) {
-        extensions.add(columns[i]);
-      }
+  /** Fills {@link #pairSubsets}, unless their rates take too much memory. */
+  private boolean measurePairs(RowGroups rows, RuleSet rules) {
+    long[] rateCount = {0};
+    Level pairs = new Level(2, rhsColumns.length > 0, 0);
+    if (!visitLevel(pairs, (_, _, _) -> (rateCount[0] += judge.columnCount) <= MAX_RATE_COUNT)) {
+      return false;
     }
-    return extensions.build().toArray();
+    var _ =
+        compute.runWithStates(
+            columns.length,
+            () -> new LhsScreen(judge.sample, singles.signatures),
+            (screen, rank) -> measurePairs(screen, rank, rows, rules));
+    return true;
   }
 
-  private List<Candidate> listCandidates(
-      ColumnSet lhs, LhsScreen.Outcome outcome, int rowCount, Map<ColumnSet, ColumnSet> closures) {
-    List<Candidate> candidates = new ArrayList<>();
-    int[] lhsColumns = lhs.toArray();
-    List<LhsScreen.Outcome> subsets = new ArrayList<>();
-    ColumnSet implied = lhs;
-    for (int column : lhsColumns) {
-      subsets.add(Objects.requireNonNull(lastLevel.get(lhs.without(column))));
-      implied = implied.union(Objects.requireNonNull(closures.get(lhs.without(column))));
-    }
-    Proposal key = new Proposal(lhs, RealRule.KEY);
-    if (outcome.repeatCount() <= key.computeViolationLimit(rowCount)) {
-      addCandidate(key, outcome, subsets, candidates);
-    }
-    for (int i = 0; i < rhsColumns.length && outcome.repeatCount() >= MIN_PAIR_COUNT; i++) {
-      int rhs = rhsColumns[i];
-      float rate = outcome.differenceRates()[rhs];
-      if (rate <= SingleColumnSearch.MAX_SCREENED_RATE
-          && !implied.contains(rhs)
-          && improvesOnSubsets(rate, subsets, rhs)
-          && !followsFromOtherDeterminant(lhs, outcome, rhs)) {
-        addCandidate(new Proposal(lhs, rhs), outcome, subsets, candidates);
+  private void measurePairs(LhsScreen screen, int firstRank, RowGroups rows, RuleSet rules) {
+    RowGroups groups = rows.refineGroups(judge.sample.getIds(columns[firstRank]));
+    for (int rank = firstRank + 1; rank < columns.length; rank++) {
+      if (areIndependent(firstRank, rank)) {
+        LhsScreen.Outcome outcome = screen.measureLhs(groups, columns[rank], PAIR_REPEAT_LIMIT);
+        if (outcome.pairCount() >= ExtensionScreen.MIN_PAIR_COUNT) {
+          ColumnSet lhs = judge.emptySet.with(columns[firstRank]).with(columns[rank]);
+          pairSubsets[firstRank][rank] = new Subset(outcome, rules.computeClosure(lhs));
+        }
       }
     }
-    return candidates;
   }
 
-  private static boolean improvesOnSubsets(float rate, List<LhsScreen.Outcome> subsets, int rhs) {
-    for (LhsScreen.Outcome subset : subsets) {
-      float subsetRate = subset.differenceRates()[rhs];
-      if (subsetRate < MIN_SUBSET_RATE || rate > MAX_SCREENED_RATIO * subsetRate) {
-        return false;
+  private @Nullable Level planLevel(int size, boolean hasDependencies) {
+    Level level = new Level(size, hasDependencies, ExtensionScreen.MIN_PAIR_COUNT);
+    int[] lhsCount = {0};
+    return visitLevel(level, (_, _, _) -> ++lhsCount[0] <= MAX_LHS_COUNT) ? level : null;
+  }
+
+  /** Omits the keys with the fewest pairs, which cost the most, until the others fit the budget. */
+  private @Nullable Level planKeyLevel(int size, int rowCount) {
+    long budget =
+        Math.clamp(judge.tableRowCount * judge.columnCount, MIN_KEY_LEVEL_COST, MAX_KEY_LEVEL_COST);
+    double minPairCount = Evidence.computeThreshold(judge.columnCount, size);
+    do {
+      Level level = new Level(size, false, minPairCount);
+      double[] cost = {0};
+      LhsVisitor addCost =
+          (_, pairCount, _) -> {
+            cost[0] += MIN_KEY_COST + rowCount * Math.min(1, REFUTING_PAIR_COUNT / pairCount);
+            return cost[0] <= budget;
+          };
+      if (visitLevel(level, addCost)) {
+        return level;
+      }
+      minPairCount *= 2;
+    } while (minPairCount < rowCount);
+    return null;
+  }
+
+  private boolean visitLevel(Level level, LhsVisitor visitor) {
+    return compute.call(() -> IntStream.range(0, columns.length).allMatch(rank -> visitColumn(level, rank, visitor)));
+  }
+
+  /** Visits the left-hand sides that start with {@code rank}, until the visitor stops. */
+  private boolean visitColumn(Level level, int rank, LhsVisitor visitor) {
+    int[] ranks = new int[level.size];
+    ranks[0] = rank;
+    return visitExtensions(
+        level, ranks, 1, singleSubsets[rank].outcome.pairCount(), capacities[rank], visitor);
+  }
+
+  /** The first {@code size} of {@code ranks} have {@code pairCount} and {@code capacity}. */
+  private boolean visitExtensions(
+      Level level, int[] ranks, int size, double pairCount, double capacity, LhsVisitor visitor) {
+    boolean mayBeKey =
+        capacity * Math.pow(maxCapacity, level.size - size)
+            >= MIN_CAPACITY_SHARE * judge.tableRowCount;
+    if (pairCount < level.minPairCount || !(mayBeKey || level.hasDependencies)) {
+      return true;
+    }
+    if (size == level.size) {
+      return visitor.visitLhs(ranks, pairCount, mayBeKey);
+    }
+    for (int rank = ranks[size - 1] + 1; rank < columns.length; rank++) {
+      ranks[size] = rank;
+      if (level.size == 2 ? areIndependent(ranks[0], rank) : isOpen(ranks, size)) {
+        double nextPairCount =
+            size == 1 && level.size > 2
+                ? getPair(ranks[0], rank).outcome.pairCount()
+                : pairCount * agreeRates[rank];
+        if (!visitExtensions(
+            level, ranks, size + 1, nextPairCount, capacity * capacities[rank], visitor)) {
+          return false;
+        }
       }
     }
     return true;
   }
 
-  /** Returns whether the pairs that agree on {@code rhs} nearly all belong to one entity. */
-  private boolean followsFromOtherDeterminant(ColumnSet lhs, LhsScreen.Outcome outcome, int rhs) {
-    float[] rates = outcome.differenceRates();
-    for (int other : singles.listOtherDeterminants(lhs, rhs)) {
-      if (rates[other] < MIN_SUBSET_RATE || rates[rhs] > MAX_SCREENED_RATIO * rates[other]) {
-        return true;
+  private boolean areIndependent(int firstRank, int secondRank) {
+    return !singleSubsets[firstRank].closure.contains(columns[secondRank])
+        && !singleSubsets[secondRank].closure.contains(columns[firstRank]);
+  }
+
+  /** Returns whether no column follows from two others, in any triple with {@code ranks[last]}. */
+  private boolean isOpen(int[] ranks, int last) {
+    int third = ranks[last];
+    for (int i = 0; i < last; i++) {
+      int second = ranks[i];
+      if (pairSubsets[second][third] == null) {
+        return false;
+      }
+      for (int j = 0; j < i; j++) {
+        int first = ranks[j];
+        if (getPair(first, second).closure.contains(columns[third])
+            || getPair(first, third).closure.contains(columns[second])
+            || getPair(second, third).closure.contains(columns[first])) {
+          return false;
+        }
       }
     }
-    return false;
+    return true;
   }
 
-  /** Adds {@code rule} if far fewer pairs violate it than if each column were independent. */
-  private void addCandidate(
-      Proposal rule,
-      LhsScreen.Outcome outcome,
-      List<LhsScreen.Outcome> subsets,
+  private Subset getPair(int firstRank, int secondRank) {
+    return Objects.requireNonNull(pairSubsets[firstRank][secondRank]);
+  }
+
+  private void screenColumn(
+      Level level, int rank, RowGroups rows, ExtensionScreen screen, List<Candidate> candidates) {
+    if (visitColumn(level, rank, (_, _, _) -> false)) {
+      return;
+    }
+    screen.startColumn(rows.refineGroups(judge.sample.getIds(columns[rank])));
+    visitColumn(
+        level,
+        rank,
+        (ranks, _, mayBeKey) -> {
+          screenLhs(ranks, mayBeKey, level.hasDependencies, screen, candidates);
+          return true;
+        });
+  }
+
+  private void screenLhs(
+      int[] ranks,
+      boolean mayBeKey,
+      boolean hasDependencies,
+      ExtensionScreen screen,
       List<Candidate> candidates) {
-    int[] lhs = rule.lhs().toArray();
-    double expectedCount = Double.POSITIVE_INFINITY;
+    int last = ranks.length - 1;
+    int[] lhs = new int[ranks.length];
     for (int i = 0; i < lhs.length; i++) {
-      expectedCount =
-          Math.min(
-              expectedCount, countViolatingPairs(subsets.get(i), rule.rhs()) * agreeRates[lhs[i]]);
+      lhs[i] = columns[ranks[i]];
     }
-    double observedCount = countViolatingPairs(outcome, rule.rhs());
-    if (expectedCount >= MIN_PAIR_COUNT && observedCount <= MAX_SCREENED_RATIO * expectedCount) {
-      candidates.add(new Candidate(rule, outcome.pairCount(), (observedCount + 1) / expectedCount));
+    if (ranks.length > RealRules.MAX_LEVEL) {
+      screen.addRule(RealRule.KEY, agreeRates[ranks[last]], 1);
+    } else {
+      Subset[] subsets = listSubsets(ranks);
+      // By subset, the pairs that would agree on the LHS if the other column were independent.
+      double[] pairCounts = new double[subsets.length];
+      double minPairCount = Double.POSITIVE_INFINITY;
+      for (int i = 0; i < subsets.length; i++) {
+        pairCounts[i] = subsets[i].outcome.pairCount() * agreeRates[ranks[i]];
+        minPairCount = Math.min(minPairCount, pairCounts[i]);
+      }
+      if (mayBeKey && minPairCount >= ExtensionScreen.MIN_PAIR_COUNT) {
+        screen.addRule(RealRule.KEY, minPairCount / subsets[last].outcome.pairCount(), 1);
+      }
+      for (int i = 0; i < rhsColumns.length && hasDependencies; i++) {
+        if (!hasWitnesses(lhs, rhsColumns[i], agreeRates[ranks[last]])) {
+          addDependency(rhsColumns[i], subsets, pairCounts, screen);
+        }
+      }
     }
+    screen.screenLhs(
+        judge.emptySet.with(lhs), Arrays.copyOfRange(lhs, 1, last), lhs[last], candidates);
   }
 
-  private static double countViolatingPairs(LhsScreen.Outcome outcome, int rhs) {
-    return outcome.pairCount() * (rhs == RealRule.KEY ? 1 : outcome.differenceRates()[rhs]);
+  /** Element {@code i} lacks {@code ranks[i]}. */
+  private Subset[] listSubsets(int[] ranks) {
+    return ranks.length == 2
+        ? new Subset[] {singleSubsets[ranks[1]], singleSubsets[ranks[0]]}
+        : new Subset[] {
+          getPair(ranks[1], ranks[2]), getPair(ranks[0], ranks[2]), getPair(ranks[0], ranks[1])
+        };
+  }
+
+  private boolean hasWitnesses(int[] lhs, int rhs, double lastAgreeRate) {
+    long prefixMask = -1;
+    for (int i = 0; i < lhs.length - 1; i++) {
+      prefixMask &= witnesses.getAgreementMask(lhs[i], rhs);
+    }
+    return ExtensionScreen.exceedsLimit(
+        Long.bitCount(prefixMask & witnesses.getAgreementMask(lhs[lhs.length - 1], rhs)),
+        Long.bitCount(prefixMask) * lastAgreeRate);
+  }
+
+  /** Adds the dependency if each of {@code subsets} leaves enough violations to be refuted. */
+  private static void addDependency(
+      int rhs, Subset[] subsets, double[] pairCounts, ExtensionScreen screen) {
+    double minRate = 1;
+    double expectedCount = Double.POSITIVE_INFINITY;
+    for (int i = 0; i < subsets.length; i++) {
+      double rate = subsets[i].outcome.differenceRates()[rhs];
+      if (rate < ExtensionScreen.MIN_SUBSET_RATE || subsets[i].closure.contains(rhs)) {
+        return;
+      }
+      minRate = rate < minRate ? rate : minRate;
+      expectedCount = Math.min(expectedCount, rate * pairCounts[i]);
+    }
+    if (expectedCount >= ExtensionScreen.MIN_PAIR_COUNT) {
+      screen.addRule(rhs, expectedCount / subsets[subsets.length - 1].outcome.pairCount(), minRate);
+    }
   }
 }

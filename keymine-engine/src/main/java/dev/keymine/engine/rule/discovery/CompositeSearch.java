@@ -1,7 +1,7 @@
 package dev.keymine.engine.rule.discovery;
 
 import dev.keymine.common.Compute;
-import dev.keymine.engine.rule.discovery.CompositeScreen.Candidate;
+import dev.keymine.engine.rule.discovery.ExtensionScreen.Candidate;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Evidence;
 import dev.keymine.lattice.RealRules;
@@ -71,12 +71,11 @@ final class CompositeSearch {
     if (maxLhsSize < 2) {
       return;
     }
-    CompositeScreen screen = new CompositeScreen(judge, singles, rows, compute);
+    CompositeScreen screen = new CompositeScreen(judge, singles, rows, rules, compute);
     for (int level = 2; level <= getLastLevel(maxLhsSize); level++) {
       boolean isDependencyLevel = level <= RealRules.MAX_LEVEL;
       List<Candidate> candidates =
-          screen.screenLevel(
-              rows, rules, isDependencyLevel && !keysOnly, level == getLastLevel(maxLhsSize));
+          screen.screenLevel(level, rows, rules, !keysOnly);
       if (candidates == null) {
         truncated |= isDependencyLevel;
         break;

@@ -7,7 +7,6 @@ import dev.keymine.engine.rule.protocol.SampleGroups;
 import dev.keymine.kernel.record.CodeSource;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +29,9 @@ public final class GroupSampler {
   /** A column on which a smaller share of the pairs of rows agree gets anchors. */
   private static final double MAX_ANCHORED_AGREE_RATE = 1e-3;
 
+  /** The anchors are drawn from this fraction of the uniform rows. */
+  private static final int PILOT_DIVISOR = 4;
+
   private static final int MAX_ANCHOR_COUNT = 512;
   private static final int MIN_ANCHOR_COUNT = 32;
   private static final int MAX_ANCHORED_ROW_COUNT = 2048;
@@ -42,10 +44,12 @@ public final class GroupSampler {
   private final int uniformRowCount;
   private final double rate;
   private final int batchSize;
+
+  /** By column, the estimate from its anchors, or 0. */
   private final long[] valueCounts;
 
   private interface ColumnConsumer {
-    void acceptColumn(int column, long[] codes);
+    void acceptColumn(int column, long[] codes, double[] draws);
   }
 
   private GroupSampler(ClusterSession session, int[] columnIndexes, long memoryBytes) {
@@ -83,31 +87,44 @@ public final class GroupSampler {
     List<SampleGroups.Values> values = rate >= 1 ? List.of() : selectValues(drawAnchors());
     GroupSample.Column[] columns = new GroupSample.Column[columnIndexes.length];
     fetchColumns(
+        rate,
         values,
-        (column, codes) -> {
+        (column, codes, draws) -> {
           int[] ids = numberValues(codes);
-          long valueCount = rate >= 1 ? Arrays.stream(ids).max().orElse(0) : valueCounts[column];
+          long valueCount =
+              valueCounts[column] > 0 ? valueCounts[column] : extrapolateValueCount(ids, draws);
           columns[column] = new GroupSample.Column(columnIndexes[column], ids, valueCount);
         });
     return new GroupSample(columns[0].ids().length, List.of(columns));
+  }
+
+  /** Further rows bring new values at most at the rate of the values that were seen once. */
+  private long extrapolateValueCount(int[] ids, double[] draws) {
+    int[] counts = new int[ids.length + 1];
+    long valueCount = 0;
+    long singleCount = 0;
+    for (int row = 0; row < ids.length; row++) {
+      if (draws[row] < rate && ids[row] != GroupSample.NULL_ID) {
+        int count = ++counts[ids[row]];
+        valueCount += count == 1 ? 1 : 0;
+        singleCount += count == 1 ? 1 : count == 2 ? -1 : 0;
+      }
+    }
+    return valueCount + (long) (singleCount * Math.max(0, 1 / rate - 1));
   }
 
   /** Returns by column the codes of its first sampled rows, or none if it needs no anchors. */
   private long[][] drawAnchors() {
     long[][] anchors = new long[columnIndexes.length][];
     fetchColumns(
+        rate / PILOT_DIVISOR,
         List.of(),
-        (column, codes) -> {
+        (column, codes, _) -> {
           int[] counts = new int[codes.length + 1];
           long pairCount = 0;
           for (int id : numberValues(codes)) {
             pairCount += id == GroupSample.NULL_ID ? 0 : counts[id]++;
           }
-          // Further rows bring new values at most at the rate of the values that were seen once.
-          valueCounts[column] =
-              Arrays.stream(counts).filter(count -> count > 0).count()
-                  + (long)
-                      (Arrays.stream(counts).filter(count -> count == 1).count() * (1 / rate - 1));
           boolean isSelective =
               pairCount < MAX_ANCHORED_AGREE_RATE * codes.length * codes.length / 2;
           anchors[column] =
@@ -198,7 +215,7 @@ public final class GroupSampler {
   }
 
   /** Passes the sampled codes of each column to {@code consumer}, on the compute threads. */
-  private void fetchColumns(List<SampleGroups.Values> values, ColumnConsumer consumer) {
+  private void fetchColumns(double uniformRate, List<SampleGroups.Values> values, ColumnConsumer consumer) {
     for (int start = 0; start < columnIndexes.length; start += batchSize) {
       int firstColumn = start;
       int[] batch =
@@ -214,25 +231,33 @@ public final class GroupSampler {
                       shardIndexes,
                       Arrays.stream(shardIndexes).mapToLong(this::computeSeed).toArray(),
                       batch,
-                      rate,
+                      uniformRate,
                       values))
               .stream()
               .flatMap(List::stream)
               .toList();
-      int[] positions = shuffleRows(parts);
+      double[] unorderedDraws =
+          parts.stream().flatMapToDouble(part -> Arrays.stream(part.draws())).toArray();
+      int[] positions = session.compute.call(() -> shuffleRows(unorderedDraws));
+      double[] draws = new double[positions.length];
+      for (int row = 0; row < draws.length; row++) {
+        draws[positions[row]] = unorderedDraws[row];
+      }
       session.compute.runAll(
           batch.length,
-          i -> {
-            long[] codes = new long[positions.length];
-            int row = 0;
-            for (SampleGroups.Rows part : parts) {
-              for (long code : part.codes()[i]) {
-                codes[positions[row++]] = code;
-              }
-            }
-            consumer.acceptColumn(firstColumn + i, codes);
-          });
+          i -> consumer.acceptColumn(firstColumn + i, orderCodes(parts, i, positions), draws));
     }
+  }
+
+  private static long[] orderCodes(List<SampleGroups.Rows> parts, int column, int[] positions) {
+    long[] codes = new long[positions.length];
+    int row = 0;
+    for (SampleGroups.Rows part : parts) {
+      for (long code : part.codes()[column]) {
+        codes[positions[row++]] = code;
+      }
+    }
+    return codes;
   }
 
   private long computeSeed(int splitId) {
@@ -241,18 +266,28 @@ public final class GroupSampler {
   }
 
   /** Returns the position of each row in an order that depends only on the draws. */
-  private static int[] shuffleRows(List<SampleGroups.Rows> parts) {
-    long[] keys =
-        parts.stream()
-            .flatMapToDouble(part -> Arrays.stream(part.draws()))
-            .mapToLong(draw -> Hashes.mixBits(Double.doubleToLongBits(draw)))
-            .toArray();
-    Integer[] order = new Integer[keys.length];
-    Arrays.setAll(order, row -> row);
-    Arrays.sort(order, Comparator.comparingLong(row -> keys[row]));
-    int[] positions = new int[keys.length];
-    for (int position = 0; position < order.length; position++) {
-      positions[order[position]] = position;
+  private static int[] shuffleRows(double[] draws) {
+    // An ordered hash table, which is sparse enough for its runs to be short.
+    int slotBits = Integer.SIZE + 1 - Integer.numberOfLeadingZeros(draws.length + 1);
+    long[] keys = new long[draws.length];
+    int[] slots = new int[(1 << slotBits) + draws.length];
+    for (int row = 0; row < draws.length; row++) {
+      keys[row] = Hashes.mixBits(Double.doubleToLongBits(draws[row])) >>> 1;
+      int entry = row + 1;
+      for (int slot = (int) (keys[row] >>> (Long.SIZE - 1 - slotBits)); entry != 0; slot++) {
+        int other = slots[slot];
+        if (other == 0 || keys[other - 1] > keys[entry - 1]) {
+          slots[slot] = entry;
+          entry = other;
+        }
+      }
+    }
+    int[] positions = new int[draws.length];
+    int position = 0;
+    for (int entry : slots) {
+      if (entry != 0) {
+        positions[entry - 1] = position++;
+      }
     }
     return positions;
   }

@@ -1,7 +1,6 @@
 package dev.keymine.engine.rule.discovery;
 
 import dev.keymine.lattice.Evidence;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +28,7 @@ final class MinorityScreen {
     int[] counts = countRows(rows, ids);
     for (int id = 0; id < counts.length; id++) {
       if (counts[id] >= (1 - MAX_MINORITY_SHARE) * rows.getRowCount()) {
-        int majorityId = id;
-        return Arrays.stream(rows.rows()).filter(row -> ids[row] != majorityId).toArray();
+        return rows.dropId(ids, id).rows();
       }
     }
     return null;

@@ -37,10 +37,14 @@ record RowGroups(int[] rows, int[] starts, int[] parents, int count) {
 
   /** Splits each group by the column with {@code ids}. */
   RowGroups refineGroups(int[] ids) {
+    return refineGroups(ids, new int[ids.length + 1]);
+  }
+
+  /** The same with {@code counters} by id, which are 0 before and after. */
+  RowGroups refineGroups(int[] ids, int[] counters) {
     int[] newRows = new int[getRowCount()];
     int[] newStarts = new int[newRows.length / 2 + 2];
     int[] newParents = new int[newStarts.length];
-    int[] counters = new int[ids.length + 1];
     int newCount = 0;
     for (int group = 0; group < count; group++) {
       for (int i = starts[group]; i < starts[group + 1]; i++) {
@@ -62,6 +66,19 @@ record RowGroups(int[] rows, int[] starts, int[] parents, int count) {
       clearCounters(group, ids, counters);
     }
     return new RowGroups(newRows, newStarts, newParents, newCount);
+  }
+
+  /** Returns the first groups, each cut to {@code maxGroupSize}, until they have {@code rowLimit}. */
+  RowGroups selectHead(int rowLimit, int maxGroupSize) {
+    int[] newRows = new int[rowLimit + maxGroupSize];
+    int[] newStarts = new int[rowLimit / 2 + 2];
+    int group = 0;
+    for (; group < count && newStarts[group] < rowLimit; group++) {
+      int size = Math.min(maxGroupSize, getSize(group));
+      System.arraycopy(rows, starts[group], newRows, newStarts[group], size);
+      newStarts[group + 1] = newStarts[group] + size;
+    }
+    return new RowGroups(newRows, newStarts, parents, group);
   }
 
   /** Sets the counters of the ids in one group to 0. */
@@ -99,6 +116,17 @@ record RowGroups(int[] rows, int[] starts, int[] parents, int count) {
 
   /** Returns this single group without the rows that are NULL in {@code ids}. */
   RowGroups dropNulls(int[] ids) {
-    return of(Arrays.stream(rows).filter(row -> ids[row] != GroupSample.NULL_ID).toArray());
+    return dropId(ids, GroupSample.NULL_ID);
+  }
+
+  /** Returns this single group without the rows that have {@code id}. */
+  RowGroups dropId(int[] ids, int id) {
+    int[] keptRows = new int[rows.length];
+    int keptCount = 0;
+    for (int row : rows) {
+      keptRows[keptCount] = row;
+      keptCount += ids[row] == id ? 0 : 1;
+    }
+    return of(Arrays.copyOf(keptRows, keptCount));
   }
 }

@@ -37,6 +37,9 @@ final class SingleColumnSearch {
   /** The few values of a sparse column differ by chance, whatever their form. */
   private static final long MIN_NULLABLE_KEY_COUNT = 100;
 
+  /** Of the columns on which enough pairs differ for a screen. */
+  final RowSignatures signatures;
+
   private final RuleJudge judge;
   private final RowGroups rows;
   private final Predicate<Proposal> isRefuted;
@@ -53,6 +56,10 @@ final class SingleColumnSearch {
 
   private final int[] repeatCounts;
   private final int[] representatives;
+  private final LhsScreen.Outcome[] outcomes;
+
+  /** By RHS, the representatives that determine it, from the coarsest to the finest. */
+  private final int[][] determinants;
 
   /** By column; see {@link MinorityScreen#findMinorityRows}. */
   private final int[] @Nullable [] minorityRows;
@@ -80,9 +87,12 @@ final class SingleColumnSearch {
     compute.runAll(
         judge.columnCount,
         rhs -> minorityRows[rhs] = MinorityScreen.findMinorityRows(rows, judge.sample.getIds(rhs)));
+    int[] variedColumns = IntStream.range(0, judge.columnCount).filter(this::isVaried).toArray();
+    signatures = compute.call(() -> new RowSignatures(judge.sample, variedColumns));
+    outcomes = new LhsScreen.Outcome[judge.columnCount];
     var _ =
         compute.runWithStates(
-            judge.columnCount, () -> new LhsScreen(judge.sample), this::testColumn);
+            judge.columnCount, () -> new LhsScreen(judge.sample, signatures), this::testColumn);
     for (int lhs = 0; lhs < judge.columnCount; lhs++) {
       for (int rhs = 0; rhs < judge.columnCount; rhs++) {
         if (determines(rhs, lhs)
@@ -93,6 +103,22 @@ final class SingleColumnSearch {
       }
     }
     representatives = chooseRepresentatives();
+    determinants = new int[judge.columnCount][];
+    Arrays.setAll(determinants, this::listDeterminants);
+  }
+
+  /** Returns the outcome of one of {@link #listRepresentatives}. */
+  LhsScreen.Outcome getOutcome(int column) {
+    return outcomes[column];
+  }
+
+  /** Returns the share of the pairs without a NULL that agree on a representative. */
+  double computeAgreeRate(int column) {
+    RowGroups valueRows =
+        judge.getStatistics(column).nullCount() == 0
+            ? rows
+            : rows.dropNulls(judge.sample.getIds(column));
+    return outcomes[column].pairCount() / valueRows.countPairs();
   }
 
   /** Returns the columns that may occur in a composite LHS. */
@@ -113,18 +139,39 @@ final class SingleColumnSearch {
 
   /** Returns the coarsest determinants of {@code rhs} that no column of {@code lhs} determines. */
   int[] listOtherDeterminants(ColumnSet lhs, int rhs) {
+    if (determinants[rhs].length == 0) {
+      return determinants[rhs];
+    }
     int[] lhsColumns = lhs.toArray();
+    int[] others = new int[MAX_DETERMINANT_COUNT];
+    int count = 0;
+    for (int i = 0; i < determinants[rhs].length && count < others.length; i++) {
+      int other = determinants[rhs][i];
+      boolean isImplied = false;
+      for (int column : lhsColumns) {
+        isImplied |= column == other || determines(column, other);
+      }
+      if (!isImplied) {
+        others[count++] = other;
+      }
+    }
+    return Arrays.copyOf(others, count);
+  }
+
+  private int[] listDeterminants(int rhs) {
     return IntStream.range(0, judge.columnCount)
-        .filter(other ->
-            representatives[other] == other
-                && determines(other, rhs)
-                && !lhs.contains(other)
-                && Arrays.stream(lhsColumns).noneMatch(column -> determines(column, other)))
+        .filter(other -> representatives[other] == other && determines(other, rhs))
         .boxed()
         .sorted(Comparator.comparingLong(judge::getValueCount))
-        .limit(MAX_DETERMINANT_COUNT)
         .mapToInt(column -> column)
         .toArray();
+  }
+
+  /** A pair differs on a nearly constant column if either of its rows is in the minority. */
+  private boolean isVaried(int column) {
+    int[] minority = minorityRows[column];
+    return minority == null
+        || 2 * minority.length >= ExtensionScreen.MIN_SUBSET_RATE * rows.getRowCount();
   }
 
   /** Adds the keys, and then the dependencies that do not follow from others. */
@@ -172,9 +219,8 @@ final class SingleColumnSearch {
     RowGroups groups = rows.refineGroups(judge.sample.getIds(lhs));
     groupCounts[lhs] = groups.count();
     repeatCounts[lhs] = groups.countRepeats();
-    int[] compared =
-        IntStream.range(0, judge.columnCount).filter(rhs -> minorityRows[rhs] == null).toArray();
-    float[] rates = screen.screenLhs(rows, lhs, Integer.MAX_VALUE, compared).differenceRates();
+    outcomes[lhs] = screen.measureLhs(rows, lhs, Integer.MAX_VALUE);
+    float[] rates = outcomes[lhs].differenceRates();
     MinorityScreen minorityScreen = new MinorityScreen(rows, judge.sample.getIds(lhs));
     ColumnSet lhsSet = judge.emptySet.with(lhs);
     for (int rhs = 0; rhs < judge.columnCount; rhs++) {
@@ -224,6 +270,9 @@ final class SingleColumnSearch {
       if (isAlternateIdentifier(lhs, representatives[lhs])) {
         proposals.add(proposeIdentifier(lhs, representatives[lhs]));
       }
+      return;
+    }
+    if (countDependents(lhs) == 0) {
       return;
     }
     RowGroups groups = rows.refineGroups(judge.sample.getIds(lhs));
