@@ -30,7 +30,6 @@ import java.util.stream.Collectors;
  * Thread-safe.
  */
 public final class BaselineStore {
-  private static final System.Logger LOGGER = System.getLogger(BaselineStore.class.getName());
 
   /**
    * The files may take this share of the cache size. Witnesses are deleted first, since only
@@ -100,7 +99,7 @@ public final class BaselineStore {
         }
       }
     } catch (IOException e) {
-      LOGGER.log(System.Logger.Level.WARNING, "Cannot write " + file + ": " + e);
+      System.getLogger(BaselineStore.class.getName()).log(System.Logger.Level.WARNING, "Cannot write " + file + ": " + e);
       deleteFile(file);
     }
   }
@@ -127,7 +126,7 @@ public final class BaselineStore {
 
   synchronized void renameFile(BaselineRequests.Key key, String oldName, String newName) {
     if (!getFile(key, oldName).renameTo(getFile(key, newName))) {
-      LOGGER.log(System.Logger.Level.WARNING, "Cannot rename " + getFile(key, oldName));
+      System.getLogger(BaselineStore.class.getName()).log(System.Logger.Level.WARNING, "Cannot rename " + getFile(key, oldName));
     }
   }
 
@@ -152,7 +151,7 @@ public final class BaselineStore {
         pages.add(page);
       }
     } catch (IOException e) {
-      LOGGER.log(System.Logger.Level.WARNING, "Cannot read " + file + ": " + e);
+      System.getLogger(BaselineStore.class.getName()).log(System.Logger.Level.WARNING, "Cannot read " + file + ": " + e);
     }
     return new BaselineRequests.Pages(pages, -1);
   }
@@ -200,7 +199,7 @@ public final class BaselineStore {
 
   private static void deleteFile(File file) {
     if (!file.delete() && file.exists()) {
-      LOGGER.log(System.Logger.Level.WARNING, "Cannot delete " + file);
+      System.getLogger(BaselineStore.class.getName()).log(System.Logger.Level.WARNING, "Cannot delete " + file);
     }
   }
 }
