@@ -42,6 +42,9 @@ set_java_options() {
         -XX:Tier0InvokeNotifyFreqLog=9 -XX:Tier2InvokeNotifyFreqLog=13 -XX:Tier2BackedgeNotifyFreqLog=17
         # Otherwise a method that training only inlined stays interpreted 100 times as long.
         -XX:Tier0ProfileDelayFactor=1
+        # No cache has the vector loops, which are useless until C2 has compiled them. So they skip its queue.
+        -XX:CompileCommand=quiet '-XX:CompileCommand=CompileThresholdScaling,dev.keymine.kernel.region.VectorKernel::*,0.05'
+        '-XX:CompileCommand=BackgroundCompilation,dev.keymine.kernel.region.VectorKernel::*,false'
       )
       # Reusing a small young generation saves page faults. It grows if collections take 10% of the time.
       [[ ${KEYMINE_JAVA_OPTIONS:-} =~ -Xm[nsx]|HeapSize|RAM|GC ]] || java_options+=(-XX:NewSize=96m -XX:GCTimeRatio=9)

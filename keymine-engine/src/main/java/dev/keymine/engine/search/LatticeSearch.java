@@ -203,11 +203,6 @@ final class LatticeSearch implements AutoCloseable {
 
   private void runOnEncoding() {
     session.phases.startPhase("seed");
-    session
-        .context
-        .kernels()
-        .startLoadingEarly(
-            session.rowCount, selectedColumns.length, session.compute.getThreadCount());
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
     lastSample = sample;
     RowSample fullSample =
@@ -410,6 +405,7 @@ final class LatticeSearch implements AutoCloseable {
     SearchState searchState = Objects.requireNonNull(state);
     int level = pass.level();
     session.statistics.addCount("bands", 1);
+    session.context.kernels().startLoadingEarly(session.rowCount, searchState.space.getRepeatingColumns().size(), session.compute.getThreadCount());
     deepestLevelBound = Math.max(deepestLevelBound, level);
     session.statistics.startStep(
         level == PairRegion.UNLIMITED ? "Regions of all levels" : "Candidates up to level " + level,

@@ -71,7 +71,7 @@ public final class KernelSelector {
     return scoringKernel;
   }
 
-  /** Starts loading before the search of a large table. */
+  /** Starts loading before a pass over a large table, of whose columns {@code columnCount} are searched. */
   public void startLoadingEarly(long rowCount, int columnCount, int threadCount) {
     long tableSize = rowCount * columnCount * columnCount;
     if (tableSize >= MIN_TABLE_SIZE) {
