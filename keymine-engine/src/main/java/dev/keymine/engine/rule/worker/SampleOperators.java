@@ -50,22 +50,10 @@ public record SampleOperators(WorkerContext context, ShuffleOperators shuffles) 
     long[] codes = new long[indexes.isEmpty() ? 0 : selected.length];
     for (int i = 0; i < indexes.size(); i++) {
       SampleGroups.Values values = request.values().get(i);
-      LongIndex index = indexes.get(i);
       chunk.shard().readCodes(chunk.chunkIndex(), values.columnIndex(), codes);
-      for (int row = 0; row < selected.length; row++) {
-        int position = index.find(codes[row]);
-        if (position >= 0 && computeDraw(firstSeed + row) < values.rates()[position]) {
-          selected[row] = true;
-        }
-      }
+      selectValues(codes, indexes.get(i), values.rates(), firstSeed, selected);
     }
-    IntStream.Builder sampled = IntStream.builder();
-    for (int row = 0; row < selected.length; row++) {
-      if (selected[row] || computeDraw(firstSeed + row) < request.rate()) {
-        sampled.add(row);
-      }
-    }
-    int[] rows = sampled.build().toArray();
+    int[] rows = listRows(selected, request.rate(), firstSeed);
     long[][] gathered = new long[request.columnIndexes().length][rows.length];
     for (int i = 0; i < gathered.length && rows.length > 0; i++) {
       chunk
@@ -76,6 +64,28 @@ public record SampleOperators(WorkerContext context, ShuffleOperators shuffles) 
     double[] draws = new double[rows.length];
     Arrays.setAll(draws, i -> computeDraw(firstSeed + rows[i]));
     return new SampleGroups.Rows(draws, gathered);
+  }
+
+  private static void selectValues(
+      long[] codes, LongIndex index, double[] rates, long firstSeed, boolean[] selected) {
+    for (int row = 0; row < selected.length; row++) {
+      int position = index.find(codes[row]);
+      if (position >= 0 && computeDraw(firstSeed + row) < rates[position]) {
+        selected[row] = true;
+      }
+    }
+  }
+
+  /** Returns the {@code selected} rows, and those whose draw is below {@code rate}. */
+  private static int[] listRows(boolean[] selected, double rate, long firstSeed) {
+    int[] rows = new int[selected.length];
+    int count = 0;
+    for (int row = 0; row < selected.length; row++) {
+      if (selected[row] || computeDraw(firstSeed + row) < rate) {
+        rows[count++] = row;
+      }
+    }
+    return Arrays.copyOf(rows, count);
   }
 
   private static double computeDraw(long seed) {
