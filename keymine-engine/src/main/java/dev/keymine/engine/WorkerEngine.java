@@ -16,6 +16,7 @@ import dev.keymine.engine.ranking.ColumnDescriber;
 import dev.keymine.engine.result.ResultOperators;
 import dev.keymine.engine.rule.worker.CountOperators;
 import dev.keymine.engine.rule.worker.SampleOperators;
+import dev.keymine.engine.search.ranking.ValueMarker;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.FinishJob;
 import dev.keymine.engine.runtime.JobRegistry;
@@ -95,6 +96,7 @@ public final class WorkerEngine implements AutoCloseable {
     new MinorityRowOperators(context, shuffles).registerHandlers(router);
     new CellMeasurer(context, shuffles).registerHandlers(router);
     new CountOperators(context, shuffles).registerHandlers(router);
+    new ValueMarker(context, shuffles).registerHandlers(router);
     new SampleOperators(context, shuffles).registerHandlers(router);
     new RegionOperators(context, baselines).registerHandlers(router);
     new IncrementalOperators(context, shuffles).registerHandlers(router);

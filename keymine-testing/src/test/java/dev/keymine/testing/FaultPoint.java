@@ -23,6 +23,7 @@ import dev.keymine.engine.search.fingerprint.protocol.FetchFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.FingerprintPlan;
 import dev.keymine.engine.search.fingerprint.protocol.ReleaseFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
+import dev.keymine.engine.search.ranking.MarkValues;
 import dev.keymine.engine.search.region.protocol.ReadSets;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.shuffle.protocol.FindRows;
@@ -87,6 +88,7 @@ enum FaultPoint implements FaultSite {
   RULE_CHECK(SortFingerprints.class, "rules"),
   RULE_SEND(PackRows.class, "rules"),
   RULE_COMPARE(CheckFingerprints.class, "rules"),
+  RANK_BITMAPS(MarkValues.class, "rank"),
   GATHERED_SEND(PackRows.class, "search/wide"),
   GATHERED_NARROW_SEND(SortFingerprints.class, "seed"),
   FETCH_PAIRS(PullSlice.class, "search/wide"),

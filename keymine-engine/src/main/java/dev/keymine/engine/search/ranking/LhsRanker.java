@@ -13,6 +13,7 @@ import dev.keymine.lattice.RealRule;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -145,6 +146,7 @@ public final class LhsRanker {
         counted.put(i, lhs);
       }
     }
+    countByBitmaps(counted.values());
     List<ColumnSet> uncounted = counted.values().stream().filter(lhs -> !isCounted(lhs)).toList();
     validator.getEvidence().prepareSummaries(uncounted);
     // A trivial dependency holds, and its check counts the values of the LHS.
@@ -157,6 +159,16 @@ public final class LhsRanker {
             .toList());
     counted.forEach(
         (i, lhs) -> estimates.set(i, Objects.requireNonNull(state.getLhsStatistics().get(lhs))));
+  }
+
+  private void countByBitmaps(Collection<ColumnSet> lhsList) {
+    BitmapCounter counter = new BitmapCounter(session);
+    List<ColumnSet> marked =
+        lhsList.stream().filter(lhs -> !isCounted(lhs) && counter.canCount(getColumns(lhs))).toList();
+    List<Long> counts = counter.countValues(marked.stream().map(this::getColumns).toList());
+    for (int i = 0; i < counts.size(); i++) {
+      state.recordDistinctCount(marked.get(i), counts.get(i), /* exact= */ true);
+    }
   }
 
   /** Returns whether the budget covers a count of an LHS with {@code distinctCount} values. */

@@ -1,4 +1,4 @@
 /**
- * The driver's measurements after the search, by which real items are told from accidental ones.
+ * The distinct counts after the search, for summaries and exports. Only {@code ValueMarker} runs on the workers.
  */
 package dev.keymine.engine.search.ranking;
