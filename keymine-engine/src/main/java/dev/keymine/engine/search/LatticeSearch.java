@@ -405,7 +405,13 @@ final class LatticeSearch implements AutoCloseable {
     SearchState searchState = Objects.requireNonNull(state);
     int level = pass.level();
     session.statistics.addCount("bands", 1);
-    session.context.kernels().startLoadingEarly(session.rowCount, searchState.space.getRepeatingColumns().size(), session.compute.getThreadCount());
+    session
+        .context
+        .kernels()
+        .startLoadingEarly(
+            session.rowCount,
+            searchState.space.getRepeatingColumns().size(),
+            session.compute.getThreadCount());
     deepestLevelBound = Math.max(deepestLevelBound, level);
     session.statistics.startStep(
         level == PairRegion.UNLIMITED ? "Regions of all levels" : "Candidates up to level " + level,

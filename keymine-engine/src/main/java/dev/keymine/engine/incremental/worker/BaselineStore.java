@@ -99,7 +99,8 @@ public final class BaselineStore {
         }
       }
     } catch (IOException e) {
-      System.getLogger(BaselineStore.class.getName()).log(System.Logger.Level.WARNING, "Cannot write " + file + ": " + e);
+      System.getLogger(BaselineStore.class.getName())
+          .log(System.Logger.Level.WARNING, "Cannot write " + file + ": " + e);
       deleteFile(file);
     }
   }
@@ -126,7 +127,8 @@ public final class BaselineStore {
 
   synchronized void renameFile(BaselineRequests.Key key, String oldName, String newName) {
     if (!getFile(key, oldName).renameTo(getFile(key, newName))) {
-      System.getLogger(BaselineStore.class.getName()).log(System.Logger.Level.WARNING, "Cannot rename " + getFile(key, oldName));
+      System.getLogger(BaselineStore.class.getName())
+          .log(System.Logger.Level.WARNING, "Cannot rename " + getFile(key, oldName));
     }
   }
 
@@ -151,7 +153,8 @@ public final class BaselineStore {
         pages.add(page);
       }
     } catch (IOException e) {
-      System.getLogger(BaselineStore.class.getName()).log(System.Logger.Level.WARNING, "Cannot read " + file + ": " + e);
+      System.getLogger(BaselineStore.class.getName())
+          .log(System.Logger.Level.WARNING, "Cannot read " + file + ": " + e);
     }
     return new BaselineRequests.Pages(pages, -1);
   }
@@ -199,7 +202,8 @@ public final class BaselineStore {
 
   private static void deleteFile(File file) {
     if (!file.delete() && file.exists()) {
-      System.getLogger(BaselineStore.class.getName()).log(System.Logger.Level.WARNING, "Cannot delete " + file);
+      System.getLogger(BaselineStore.class.getName())
+          .log(System.Logger.Level.WARNING, "Cannot delete " + file);
     }
   }
 }

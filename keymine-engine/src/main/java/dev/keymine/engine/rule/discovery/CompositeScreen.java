@@ -26,7 +26,9 @@ final class CompositeScreen {
   /** The most rates of all pairs of columns, which take 4 bytes each. */
   private static final int MAX_RATE_COUNT = 1 << 22;
 
-  /** A level of keys alone reads one sampled row for each value of the table, within these limits. */
+  /**
+   * A level of keys alone reads one sampled row for each value of the table, within these limits.
+   */
   private static final long MIN_KEY_LEVEL_COST = 1 << 22;
 
   private static final long MAX_KEY_LEVEL_COST = 1 << 28;
@@ -36,7 +38,9 @@ final class CompositeScreen {
 
   private static final int REFUTING_PAIR_COUNT = 32;
 
-  /** The value counts of a key's columns, which are estimates, multiply to this share of its rows. */
+  /**
+   * The value counts of a key's columns, which are estimates, multiply to this share of its rows.
+   */
   private static final double MIN_CAPACITY_SHARE = 0.5;
 
   private static final int PAIR_REPEAT_LIMIT = 1024;
@@ -86,7 +90,9 @@ final class CompositeScreen {
     rhsColumns =
         IntStream.range(0, judge.columnCount)
             .filter(column ->
-                singles.isRepresentative(column) && singles.signatures.getLane(column) >= 0 && judge.getValueCount(column) > 1)
+                singles.isRepresentative(column)
+                    && singles.signatures.getLane(column) >= 0
+                    && judge.getValueCount(column) > 1)
             .toArray();
     columns =
         Arrays.stream(singles.listRepresentatives())
@@ -102,7 +108,9 @@ final class CompositeScreen {
       int column = columns[rank];
       agreeRates[rank] = singles.computeAgreeRate(column);
       capacities[rank] =
-          (double) judge.getValueCount(column) * judge.tableRowCount / judge.countNonNullRows(column);
+          (double) judge.getValueCount(column)
+              * judge.tableRowCount
+              / judge.countNonNullRows(column);
       singleSubsets[rank] =
           new Subset(singles.getOutcome(column), rules.computeClosure(judge.emptySet.with(column)));
     }
@@ -192,7 +200,8 @@ final class CompositeScreen {
   }
 
   private boolean visitLevel(Level level, LhsVisitor visitor) {
-    return compute.call(() -> IntStream.range(0, columns.length).allMatch(rank -> visitColumn(level, rank, visitor)));
+    return compute.call(() ->
+        IntStream.range(0, columns.length).allMatch(rank -> visitColumn(level, rank, visitor)));
   }
 
   /** Visits the left-hand sides that start with {@code rank}, until the visitor stops. */

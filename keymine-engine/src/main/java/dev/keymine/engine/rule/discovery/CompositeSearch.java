@@ -74,8 +74,7 @@ final class CompositeSearch {
     CompositeScreen screen = new CompositeScreen(judge, singles, rows, rules, compute);
     for (int level = 2; level <= getLastLevel(maxLhsSize); level++) {
       boolean isDependencyLevel = level <= RealRules.MAX_LEVEL;
-      List<Candidate> candidates =
-          screen.screenLevel(level, rows, rules, !keysOnly);
+      List<Candidate> candidates = screen.screenLevel(level, rows, rules, !keysOnly);
       if (candidates == null) {
         truncated |= isDependencyLevel;
         break;

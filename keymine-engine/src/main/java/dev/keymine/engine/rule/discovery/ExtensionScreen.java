@@ -8,8 +8,8 @@ import java.util.List;
 
 /**
  * Screens the rules of composite left-hand sides with one first column, on growing <em>tiers</em>
- * of its groups. A false rule is refuted after a few violations, so only a real one, or one with few
- * pairs, reads all sampled rows. Not thread-safe.
+ * of its groups. A false rule is refuted after a few violations, so only a real one, or one with
+ * few pairs, reads all sampled rows. Not thread-safe.
  */
 final class ExtensionScreen {
   /** A candidate has at most this share of the violations that each subset predicts. */
@@ -21,7 +21,9 @@ final class ExtensionScreen {
   /** Fewer pairs cannot make any rule real. */
   static final int MIN_PAIR_COUNT = 6;
 
-  /** A part of the rows refutes a rule with this many excess violations, as two wrong rows cause. */
+  /**
+   * A part of the rows refutes a rule with this many excess violations, as two wrong rows cause.
+   */
   private static final int MIN_EXCESS_COUNT = 4;
 
   private static final int FIRST_TIER_ROW_COUNT = 64;
@@ -87,8 +89,8 @@ final class ExtensionScreen {
   /**
    * Adds a rule for the next call of {@link #screenLhs}.
    *
-   * @param expectedShare of the pairs that agree on all LHS columns but the last, those that violate
-   *     the rule by chance
+   * @param expectedShare of the pairs that agree on all LHS columns but the last, those that
+   *     violate the rule by chance
    * @param subsetRate the lowest share of violations among the pairs that agree on a subset
    */
   void addRule(int rhs, double expectedShare, double subsetRate) {
@@ -129,7 +131,8 @@ final class ExtensionScreen {
               ? exceedsLimit(screen.getPairCount(), expectedShares[i] * prefixPairCount)
               : exceedsLimit(
                       screen.measureDifferenceRate(rhs) * comparedCount,
-                      Math.min(limitRate(subsetRates[i]), expectedShares[i] * rateScale) * comparedCount)
+                      Math.min(limitRate(subsetRates[i]), expectedShares[i] * rateScale)
+                          * comparedCount)
                   || (hasStableRates && followsFromOtherDeterminant(lhs, rhs));
       if (!isRefuted) {
         openRhs[keptCount] = rhs;

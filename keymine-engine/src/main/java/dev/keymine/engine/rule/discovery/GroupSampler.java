@@ -215,7 +215,8 @@ public final class GroupSampler {
   }
 
   /** Passes the sampled codes of each column to {@code consumer}, on the compute threads. */
-  private void fetchColumns(double uniformRate, List<SampleGroups.Values> values, ColumnConsumer consumer) {
+  private void fetchColumns(
+      double uniformRate, List<SampleGroups.Values> values, ColumnConsumer consumer) {
     for (int start = 0; start < columnIndexes.length; start += batchSize) {
       int firstColumn = start;
       int[] batch =

@@ -3,8 +3,8 @@ package dev.keymine.engine.rule.discovery;
 import java.util.Arrays;
 
 /**
- * Compares some pairs of rows that agree on an LHS, which refutes nearly all of its dependencies for
- * a small part of the cost of {@link DependencyTrials}. Reusable, and not thread-safe.
+ * Compares some pairs of rows that agree on an LHS, which refutes nearly all of its dependencies
+ * for a small part of the cost of {@link DependencyTrials}. Reusable, and not thread-safe.
  */
 final class LhsScreen {
   /** The pairs on which an {@link Outcome} is measured. */

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Refines groups by lists of columns, and reuses the prefix that a list shares with the last one. */
+/**
+ * Refines groups by lists of columns, and reuses the prefix that a list shares with the last one.
+ */
 final class PrefixGroups {
   private final GroupSample sample;
   private final int[] counters;

@@ -68,7 +68,9 @@ record RowGroups(int[] rows, int[] starts, int[] parents, int count) {
     return new RowGroups(newRows, newStarts, newParents, newCount);
   }
 
-  /** Returns the first groups, each cut to {@code maxGroupSize}, until they have {@code rowLimit}. */
+  /**
+   * Returns the first groups, each cut to {@code maxGroupSize}, until they have {@code rowLimit}.
+   */
   RowGroups selectHead(int rowLimit, int maxGroupSize) {
     int[] newRows = new int[rowLimit + maxGroupSize];
     int[] newStarts = new int[rowLimit / 2 + 2];

@@ -42,7 +42,8 @@ final class RowSignatures {
     for (int start = 0; start < pairCount; start += MAX_BATCH_SIZE) {
       long sums = 0;
       for (int i = start, end = Math.min(pairCount, start + MAX_BATCH_SIZE); i < end; i++) {
-        long bits = words[firstRows[i] * wordCount + word] ^ words[secondRows[i] * wordCount + word];
+        long bits =
+            words[firstRows[i] * wordCount + word] ^ words[secondRows[i] * wordCount + word];
         sums += ((bits + SIGNATURE_MASK * LOW_BITS) >>> 7) & LOW_BITS;
       }
       for (int i = 0; i < Long.BYTES; i++) {

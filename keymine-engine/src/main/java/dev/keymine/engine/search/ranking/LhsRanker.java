@@ -146,7 +146,10 @@ public final class LhsRanker {
         counted.put(i, lhs);
       }
     }
-    countByBitmaps(counted.values());
+    // The counts of a baseline need only the new rows.
+    if (state.pairScope == null) {
+      countByBitmaps(counted.values());
+    }
     List<ColumnSet> uncounted = counted.values().stream().filter(lhs -> !isCounted(lhs)).toList();
     validator.getEvidence().prepareSummaries(uncounted);
     // A trivial dependency holds, and its check counts the values of the LHS.
@@ -164,7 +167,9 @@ public final class LhsRanker {
   private void countByBitmaps(Collection<ColumnSet> lhsList) {
     BitmapCounter counter = new BitmapCounter(session);
     List<ColumnSet> marked =
-        lhsList.stream().filter(lhs -> !isCounted(lhs) && counter.canCount(getColumns(lhs))).toList();
+        lhsList.stream()
+            .filter(lhs -> !isCounted(lhs) && counter.canCount(getColumns(lhs)))
+            .toList();
     List<Long> counts = counter.countValues(marked.stream().map(this::getColumns).toList());
     for (int i = 0; i < counts.size(); i++) {
       state.recordDistinctCount(marked.get(i), counts.get(i), /* exact= */ true);

@@ -46,9 +46,12 @@ public record ValueMarker(WorkerContext context, ShuffleOperators shuffles) {
                       .keys()
                       .get(key)
                       .computeKeys(
-                          scanner.rows, scanner.keys, request.nullsDistinct() ? scanner.hasNull : null);
+                          scanner.rows,
+                          scanner.keys,
+                          request.nullsDistinct() ? scanner.hasNull : null);
                   scanner.nullRowCounts[key] +=
-                      markKeys(scanner.keys, scanner.hasNull, scanner.rows.getRowCount(), bitmaps[key]);
+                      markKeys(
+                          scanner.keys, scanner.hasNull, scanner.rows.getRowCount(), bitmaps[key]);
                 });
     long[] nullRowCounts = new long[keyCount];
     Arrays.setAll(

@@ -1,4 +1,5 @@
 /**
- * The distinct counts after the search, for summaries and exports. Only {@code ValueMarker} runs on the workers.
+ * The distinct counts after the search, for summaries and exports. Only {@code ValueMarker} runs on
+ * the workers.
  */
 package dev.keymine.engine.search.ranking;
