@@ -8,7 +8,7 @@ import {createActionListener} from '../tasks.js';
 
 export const ACTIVE_STATES = ['running', 'held', 'queued'];
 
-const PHASE_LABELS = {encode: 'Encoding', seed: 'Sampling', rules: 'Counting rules', search: 'Searching', rank: 'Ranking', check: 'Checking'};
+const PHASE_LABELS = {encode: 'Encoding', seed: 'Sampling', search: 'Searching', rank: 'Ranking', check: 'Checking'};
 
 export function isActive(job) {
   return ACTIVE_STATES.includes(job.state);

@@ -73,10 +73,10 @@ export function createListingSubmitter(target, snapshotName = target.snapshot) {
   };
 }
 
-export function createListingButton(target, options, snapshotName) {
+export function createListingButton(target, options, snapshotName, label = 'List rows') {
   const submitListing = createListingSubmitter(target, snapshotName);
   const onclick = createActionListener(() => submitListing(options));
-  return html('button', {type: 'button', onclick}, 'List rows');
+  return html('button', {type: 'button', onclick}, label);
 }
 
 /** As createListingButton, for an item that was counted in the NULL mode `nulls`. `target` also has `stats.row_count`. */

@@ -44,8 +44,15 @@ async function createCheckPanel(job, _query, signal) {
           ['Example', (check) => selectsNoRow(check) ? html('mark', {}, 'The condition selects no row') : describeWitness(check)],
           ['', (check) => check.listing && createListingButton(job, check.listing), 'number'],
         ], checks, '', 'stacked'),
+        checks.filter((check) => check.listing).length > 1 && createContractListingButton(job),
         createReportDownloads(job, [['JSON', 'json', 'json'], ['JUnit XML', 'junit', 'xml']])),
   ];
+}
+
+/** A referenced snapshot may have been replaced since the check, which only the listing of one rule detects. */
+function createContractListingButton(job) {
+  return !(job.referenced_snapshots?.length > 0) &&
+      html('p', {}, createListingButton(job, {...job.options, violations: {}}, job.snapshot, 'List each offending row once'));
 }
 
 function selectsNoRow(check) {

@@ -71,7 +71,10 @@ public final class KernelSelector {
     return scoringKernel;
   }
 
-  /** Starts loading before a pass over a large table, of whose columns {@code columnCount} are searched. */
+  /**
+   * Starts loading before a pass over a large table, of whose columns {@code columnCount} are
+   * searched.
+   */
   public void startLoadingEarly(long rowCount, int columnCount, int threadCount) {
     long tableSize = rowCount * columnCount * columnCount;
     if (tableSize >= MIN_TABLE_SIZE) {

@@ -299,6 +299,30 @@ class WebRulesTest extends WebTestBase {
     assertThat(browser.waitForText("List again"))
         .contains("Removing 1 row would make it hold")
         .doesNotContain("only because NULL equals NULL");
+
+    browser.selectValue("nulls", "equal");
+    browser.clickLabel("List again");
+    assertThat(browser.waitForText("Removing 3 rows would make it hold"))
+        .contains("only because NULL equals NULL");
+    browser.saveScreenshot("violations-equal-nulls");
+  }
+
+  @Test
+  void listsEachRowThatBreaksAContractOnce() throws IOException {
+    uploadFile(
+        "orders.csv",
+        "id,city,country,zone\n1,Oslo,NO,N\n2,Oslo,NO,N\n3,Oslo,SE,S\n4,Bern,CH,W\n4,Bern,CH,W\n");
+    runContract("{keys: [[id]], dependencies: [{lhs: [city], rhs: [country, zone]}]}");
+    browser.waitForText("Failed: 3 of 3");
+    browser.clickLabel("List each offending row once");
+    assertThat(browser.waitForText("Download all as CSV"))
+        .contains("Rows to blame: 1.", "The first 3 of 3 rows");
+    browser.saveScreenshot("violations-contract");
+    assertThat(browser.listTexts(".rows tbody tr"))
+        .satisfiesExactlyInAnyOrder(
+            row -> assertThat(row).contains("no", "(city) -> country; (city) -> zone", "SE"),
+            row -> assertThat(row).contains("yes", "(id)", "Bern"),
+            row -> assertThat(row).contains("yes", "(id)", "Bern"));
   }
 
   @Test
