@@ -228,13 +228,17 @@ final class CompositeSearch {
         .forEach(i -> rules.proposals.remove(dependencies.get(i)));
   }
 
-  /** A product has far more values than its factors. The direction of a sum does not show. */
+  /**
+   * A product has far more values than its factors. The direction of a sum does not show. With
+   * other columns than the formula's, an inverse holds only because few results happen to be equal.
+   */
   private boolean invertsFormula(Proposal rule, Proposal formula) {
-    return rule.rhs() != formula.rhs()
-        && rule.lhs().with(rule.rhs()).equals(formula.lhs().with(formula.rhs()))
-        && Arrays.stream(formula.lhs().toArray())
-            .allMatch(input ->
-                judge.getValueCount(formula.rhs())
-                    >= MIN_RESULT_RATIO * judge.getValueCount(input));
+    if (!rule.lhs().contains(formula.rhs()) || !formula.lhs().contains(rule.rhs())) {
+      return false;
+    }
+    boolean hasSameColumns = rule.lhs().with(rule.rhs()).equals(formula.lhs().with(formula.rhs()));
+    return Arrays.stream(hasSameColumns ? formula.lhs().toArray() : new int[] {rule.rhs()})
+        .allMatch(input ->
+            judge.getValueCount(formula.rhs()) >= MIN_RESULT_RATIO * judge.getValueCount(input));
   }
 }
