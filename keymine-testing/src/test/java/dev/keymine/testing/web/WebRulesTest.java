@@ -312,7 +312,7 @@ class WebRulesTest extends WebTestBase {
     uploadFile(
         "orders.csv",
         "id,city,country,zone\n1,Oslo,NO,N\n2,Oslo,NO,N\n3,Oslo,SE,S\n4,Bern,CH,W\n4,Bern,CH,W\n");
-    runContract("{keys: [[id]], dependencies: [{lhs: [city], rhs: [country, zone]}]}");
+    runContract("{keys: [{columns: [id]}], dependencies: [{lhs: [city], rhs: [country, zone]}]}");
     browser.waitForText("Failed: 3 of 3");
     browser.clickLabel("List each offending row once");
     assertThat(browser.waitForText("Download all as CSV"))
