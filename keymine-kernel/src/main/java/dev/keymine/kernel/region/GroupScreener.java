@@ -165,6 +165,8 @@ final class GroupScreener {
     Arrays.fill(masks, MASK_COUNT, masks.length, 0);
     int firstWord = Math.max(0, start - tile) / Long.SIZE;
     int endWord = Math.ceilDiv(tileEnd - tile, Long.SIZE);
+    boolean isTimed = round.kernels.getRequestedLoops() == KernelSelector.Loops.NONE;
+    long startNanos = isTimed ? System.nanoTime() : 0;
     for (int threshold = 0, from = start; from < end; threshold++) {
       int to = Math.min(end, thresholdEnds[threshold]);
       if (to > from) {
@@ -174,6 +176,9 @@ final class GroupScreener {
             .scorePairs(planes, from - start, to - start, threshold, firstWord, endWord, masks);
         from = to;
       }
+    }
+    if (isTimed) {
+      round.kernels.countScoringTime(System.nanoTime() - startNanos);
     }
     for (int i = 0; start >= tile && i < end - start; i++) {
       masks[i * BitPlanes.TILE_WORD_COUNT + firstWord] &= -2L << i;

@@ -4,6 +4,7 @@ import dev.keymine.common.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjIntConsumer;
@@ -23,7 +24,7 @@ public final class KernelSelector {
   /** With this many threads, some are likely to be idle while the loops are compiled. */
   private static final int MIN_THREAD_COUNT = 8;
 
-  private static final long MIN_SCORING_NANOS = 300_000_000;
+  private static final long MIN_SCORING_NANOS = 100_000_000;
   private static final long MIN_ALL_LOOPS_NANOS = 10_000_000_000L;
 
   private static final int CALLS_PER_TRIAL = 64;
@@ -31,7 +32,8 @@ public final class KernelSelector {
   /** A processor without the needed instructions never wins a trial. */
   private static final int MAX_TRIAL_COUNT = 400;
 
-  private final AtomicLong totalNanos = new AtomicLong();
+  private final AtomicLong searchNanos = new AtomicLong();
+  private final AtomicLong scoringNanos = new AtomicLong();
   private final AtomicReference<Loops> requestedLoops = new AtomicReference<>(Loops.NONE);
   private volatile SearchKernel kernel = new ScalarKernel();
   private volatile SearchKernel scoringKernel = kernel;
@@ -71,6 +73,11 @@ public final class KernelSelector {
     return scoringKernel;
   }
 
+  /** Returns the loops that are in use, or being loaded. */
+  Loops getRequestedLoops() {
+    return Objects.requireNonNull(requestedLoops.get());
+  }
+
   /**
    * Starts loading before a pass over a large table, of whose columns {@code columnCount} are
    * searched.
@@ -83,18 +90,18 @@ public final class KernelSelector {
     }
   }
 
-  /** Starts loading the loops whose compilation the searches of this worker would have repaid. */
+  /** Starts loading all loops once the searches of this worker would have repaid them. */
   void countSearchTime(long nanos) {
-    if (requestedLoops.get() != Loops.ALL) {
-      startLoading(selectLoops(totalNanos.addAndGet(nanos)));
+    if (getRequestedLoops() != Loops.ALL && searchNanos.addAndGet(nanos) >= MIN_ALL_LOOPS_NANOS) {
+      startLoading(Loops.ALL);
     }
   }
 
-  static Loops selectLoops(long searchNanos) {
-    if (searchNanos >= MIN_ALL_LOOPS_NANOS) {
-      return Loops.ALL;
+  /** Starts loading the scoring loop once its scalar version has cost a part of that. */
+  void countScoringTime(long nanos) {
+    if (getRequestedLoops() == Loops.NONE && scoringNanos.addAndGet(nanos) >= MIN_SCORING_NANOS) {
+      startLoading(Loops.SCORING);
     }
-    return searchNanos >= MIN_SCORING_NANOS ? Loops.SCORING : Loops.NONE;
   }
 
   private void startLoading(Loops loops) {

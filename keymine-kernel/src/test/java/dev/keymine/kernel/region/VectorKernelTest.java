@@ -135,9 +135,14 @@ class VectorKernelTest {
 
   @Test
   void selectsScoringBeforeTheOtherLoops() {
-    assertThat(KernelSelector.selectLoops(100_000_000)).isEqualTo(KernelSelector.Loops.NONE);
-    assertThat(KernelSelector.selectLoops(1_000_000_000)).isEqualTo(KernelSelector.Loops.SCORING);
-    assertThat(KernelSelector.selectLoops(60_000_000_000L)).isEqualTo(KernelSelector.Loops.ALL);
+    KernelSelector selector = new KernelSelector();
+    selector.countSearchTime(1_000_000_000);
+    selector.countScoringTime(60_000_000);
+    assertThat(selector.getRequestedLoops()).isEqualTo(KernelSelector.Loops.NONE);
+    selector.countScoringTime(60_000_000);
+    assertThat(selector.getRequestedLoops()).isEqualTo(KernelSelector.Loops.SCORING);
+    selector.countSearchTime(9_000_000_000L);
+    assertThat(selector.getRequestedLoops()).isEqualTo(KernelSelector.Loops.ALL);
   }
 
   private void assertSameResult(Function<SearchKernel, Object> call) {
