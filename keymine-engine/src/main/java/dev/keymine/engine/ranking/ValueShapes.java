@@ -49,6 +49,9 @@ final class ValueShapes {
 
   private static final int MAX_COUNTER_VALUE = 100;
 
+  /** Any integer of this many digits fits a {@code long}. */
+  private static final int MAX_LONG_LENGTH = 18;
+
   private ValueShapes() {}
 
   /** Describes a column by its first {@code values} that are not NULL, in file order. */
@@ -133,6 +136,9 @@ final class ValueShapes {
 
   /** Returns null also for digits with a leading zero, which are a code. */
   private static @Nullable BigDecimal parseNumber(String value) {
+    if (isPlainInteger(value)) {
+      return BigDecimal.valueOf(Long.parseLong(value));
+    }
     Matcher number = NUMBER.matcher(value);
     if (!number.matches()) {
       return null;
@@ -145,6 +151,15 @@ final class ValueShapes {
     digits.chars().filter(Character::isDigit).forEach(text::appendCodePoint);
     text.append(number.group(3) == null ? "" : "." + number.group(3));
     return new BigDecimal(text + (number.group(4) == null ? "" : number.group(4)));
+  }
+
+  /** These are most values, and {@link #NUMBER} takes 10 microseconds until it is compiled. */
+  private static boolean isPlainInteger(String value) {
+    boolean isPlain = !value.isEmpty() && value.length() <= MAX_LONG_LENGTH && value.charAt(0) != '0';
+    for (int i = 0; i < value.length() && isPlain; i++) {
+      isPlain = value.charAt(i) >= '0' && value.charAt(i) <= '9';
+    }
+    return isPlain;
   }
 
   /** Reads the fields of a time as digits in base 100, which preserves the gaps within a field. */
