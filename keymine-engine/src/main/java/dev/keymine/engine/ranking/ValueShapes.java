@@ -155,7 +155,8 @@ final class ValueShapes {
 
   /** These are most values, and {@link #NUMBER} takes 10 microseconds until it is compiled. */
   private static boolean isPlainInteger(String value) {
-    boolean isPlain = !value.isEmpty() && value.length() <= MAX_LONG_LENGTH && value.charAt(0) != '0';
+    boolean isPlain =
+        !value.isEmpty() && value.length() <= MAX_LONG_LENGTH && value.charAt(0) != '0';
     for (int i = 0; i < value.length() && isPlain; i++) {
       isPlain = value.charAt(i) >= '0' && value.charAt(i) <= '9';
     }

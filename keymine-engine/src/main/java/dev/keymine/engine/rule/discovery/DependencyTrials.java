@@ -44,24 +44,41 @@ final class DependencyTrials {
     int[] contextCounters = new int[counters.length];
     for (int group = 0; group < groups.count(); ) {
       int parent = groups.parents()[group];
-      double contextRowCount = 0;
-      for (int i = context.starts()[parent]; i < context.starts()[parent + 1]; i++) {
-        int row = context.rows()[i];
-        if (columnIds[row] != GroupSample.NULL_ID) {
-          contextCounters[rhsIds[row]]++;
-          contextRowCount++;
-        }
-      }
+      double contextRowCount = countContext(context, parent, columnIds, contextCounters);
       for (; group < groups.count() && groups.parents()[group] == parent; group++) {
-        int usualId = findUsualId(group, rhsIds, nullsDistinct);
-        usualIds[group] = usualId;
-        violationCounts[group] = groups.getSize(group) - counters[usualId];
-        violationCount += violationCounts[group];
-        differenceRates[group] = 1 - contextCounters[usualId] / contextRowCount;
-        groups.clearCounters(group, rhsIds, counters);
+        countViolations(group, nullsDistinct);
+        differenceRates[group] = 1 - contextCounters[usualIds[group]] / contextRowCount;
       }
-      context.clearCounters(parent, rhsIds, contextCounters);
+      if (group < groups.count()) {
+        context.clearCounters(parent, rhsIds, contextCounters);
+      }
     }
+  }
+
+  /**
+   * Counts the RHS values of one group's rows without a NULL in {@code columnIds}, and those rows.
+   */
+  private int countContext(RowGroups context, int group, int[] columnIds, int[] counts) {
+    int[] rows = context.rows();
+    int rowCount = 0;
+    for (int i = context.starts()[group], end = context.starts()[group + 1]; i < end; i++) {
+      if (columnIds[rows[i]] != GroupSample.NULL_ID) {
+        counts[rhsIds[rows[i]]]++;
+        rowCount++;
+      }
+    }
+    return rowCount;
+  }
+
+  private void countViolations(int group, boolean nullsDistinct) {
+    int usualId = rhsIds[groups.rows()[groups.starts()[group]]];
+    if (!groups.hasOneId(group, rhsIds) || (nullsDistinct && usualId == GroupSample.NULL_ID)) {
+      usualId = findUsualId(group, rhsIds, nullsDistinct);
+      violationCounts[group] = groups.getSize(group) - counters[usualId];
+      violationCount += violationCounts[group];
+      groups.clearCounters(group, rhsIds, counters);
+    }
+    usualIds[group] = usualId;
   }
 
   /** Returns the fewest sampled rows to remove so that the dependency holds. */

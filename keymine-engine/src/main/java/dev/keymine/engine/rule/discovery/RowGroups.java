@@ -47,12 +47,10 @@ record RowGroups(int[] rows, int[] starts, int[] parents, int count) {
     int[] newParents = new int[newStarts.length];
     int newCount = 0;
     for (int group = 0; group < count; group++) {
-      for (int i = starts[group]; i < starts[group + 1]; i++) {
-        counters[ids[rows[i]]]++;
-      }
+      countIds(group, ids, counters);
       counters[GroupSample.NULL_ID] = 0;
       // From the first row of a value on, its counter is the complement of its next position.
-      for (int i = starts[group]; i < starts[group + 1]; i++) {
+      for (int i = starts[group], end = starts[group + 1]; i < end; i++) {
         int id = ids[rows[i]];
         if (counters[id] > 1) {
           newParents[newCount] = group;
@@ -85,9 +83,26 @@ record RowGroups(int[] rows, int[] starts, int[] parents, int count) {
 
   /** Sets the counters of the ids in one group to 0. */
   void clearCounters(int group, int[] ids, int[] counters) {
-    for (int i = starts[group]; i < starts[group + 1]; i++) {
+    for (int i = starts[group], end = starts[group + 1]; i < end; i++) {
       counters[ids[rows[i]]] = 0;
     }
+  }
+
+  private void countIds(int group, int[] ids, int[] counters) {
+    for (int i = starts[group], end = starts[group + 1]; i < end; i++) {
+      counters[ids[rows[i]]]++;
+    }
+  }
+
+  /** Returns whether all rows of one group have the same id. */
+  boolean hasOneId(int group, int[] ids) {
+    int id = ids[rows[starts[group]]];
+    for (int i = starts[group] + 1, end = starts[group + 1]; i < end; i++) {
+      if (ids[rows[i]] != id) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns ids that are equal within each group, and NULL for the other sampled rows. */

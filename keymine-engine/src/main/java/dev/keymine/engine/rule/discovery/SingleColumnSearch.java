@@ -58,6 +58,9 @@ final class SingleColumnSearch {
   private final int[] representatives;
   private final LhsScreen.Outcome[] outcomes;
 
+  /** By column, the first one with the same ids. */
+  private final int[] firstCopies;
+
   /** By RHS, the representatives that determine it, from the coarsest to the finest. */
   private final int[][] determinants;
 
@@ -89,6 +92,7 @@ final class SingleColumnSearch {
         rhs -> minorityRows[rhs] = MinorityScreen.findMinorityRows(rows, judge.sample.getIds(rhs)));
     int[] variedColumns = IntStream.range(0, judge.columnCount).filter(this::isVaried).toArray();
     signatures = compute.call(() -> new RowSignatures(judge.sample, variedColumns));
+    firstCopies = findFirstCopies();
     outcomes = new LhsScreen.Outcome[judge.columnCount];
     var _ =
         compute.runWithStates(
@@ -176,9 +180,9 @@ final class SingleColumnSearch {
 
   /** Adds the keys, and then the dependencies that do not follow from others. */
   void addRules(RuleSet rules, Compute compute) {
-    List<List<Proposal>> byColumn = new ArrayList<>();
+    List<Proposal> dependencies = new ArrayList<>();
     for (int column = 0; column < judge.columnCount; column++) {
-      byColumn.add(new ArrayList<>());
+      addDependencies(column, dependencies);
       Proposal key = proposeIdentifier(column, RealRule.KEY);
       if (judge.isNearlyUnique(column)
           && judge.getRole(column).identifiesValues(judge.getValueCount(column))
@@ -188,15 +192,16 @@ final class SingleColumnSearch {
         rules.proposals.add(key);
       }
     }
-    compute.runAll(judge.columnCount, column -> proposeDependencies(column, byColumn.get(column)));
     // A coarse LHS and a fine RHS come first, so that each rule precedes those that it implies.
-    List<Proposal> dependencies = new ArrayList<>(byColumn.stream().flatMap(List::stream).toList());
+    int[] dependentCounts =
+        IntStream.range(0, judge.columnCount).map(this::countDependents).toArray();
     dependencies.sort(
-        Comparator.<Proposal>comparingInt(rule -> countDependents(rule.lhs().toArray()[0]))
+        Comparator.<Proposal>comparingInt(rule -> dependentCounts[rule.lhs().toArray()[0]])
             .thenComparing(rule -> representatives[rule.rhs()] != rule.rhs())
-            .thenComparingInt(rule -> -countDependents(rule.rhs())));
+            .thenComparingInt(rule -> -dependentCounts[rule.rhs()]));
     for (Proposal rule : dependencies) {
-      if (!rules.computeClosure(rule.lhs()).contains(rule.rhs())) {
+      if (!rules.computeClosure(rule.lhs()).contains(rule.rhs())
+          && isRealBesideOtherDeterminants(rule, compute)) {
         rules.proposals.add(rule);
       }
     }
@@ -223,21 +228,42 @@ final class SingleColumnSearch {
     float[] rates = outcomes[lhs].differenceRates();
     MinorityScreen minorityScreen = new MinorityScreen(rows, judge.sample.getIds(lhs));
     ColumnSet lhsSet = judge.emptySet.with(lhs);
+    // Copies have the same outcome as an RHS, so each takes that of the first.
     for (int rhs = 0; rhs < judge.columnCount; rhs++) {
       int[] minority = minorityRows[rhs];
-      Proposal rule = new Proposal(lhsSet, rhs);
-      if (rhs != lhs
+      if (firstCopies[rhs] < rhs) {
+        collisionCounts[lhs][rhs] = collisionCounts[lhs][firstCopies[rhs]];
+        violationCounts[lhs][rhs] = violationCounts[lhs][firstCopies[rhs]];
+      } else if ((rhs != lhs || hasCopy(lhs))
           && (minority == null
               ? rates[rhs] <= MAX_SCREENED_RATE
-              : minorityScreen.mayBeReal(minority))
-          && !isRefuted.test(rule)) {
+              : minorityScreen.mayBeReal(minority))) {
         DependencyTrials trials = judge.createTrials(rows, lhs, groups, rhs);
-        if (judge.isRealDependency(rule, groups, trials, List.of())) {
+        if (judge.isRealDependency(new Proposal(lhsSet, rhs), groups, trials, List.of())) {
           collisionCounts[lhs][rhs] = trials.countCollisions().valueCount();
           violationCounts[lhs][rhs] = trials.getViolationCount();
         }
       }
     }
+    for (int rhs = 0; rhs < judge.columnCount; rhs++) {
+      if (determines(lhs, rhs) && (rhs == lhs || isRefuted.test(new Proposal(lhsSet, rhs)))) {
+        collisionCounts[lhs][rhs] = -1;
+      }
+    }
+  }
+
+  private boolean hasCopy(int column) {
+    return Arrays.stream(firstCopies).filter(first -> first == column).count() > 1;
+  }
+
+  private int[] findFirstCopies() {
+    int[] firsts = new int[judge.columnCount];
+    for (int column = 0; column < firsts.length; column++) {
+      while (!Arrays.equals(judge.sample.getIds(firsts[column]), judge.sample.getIds(column))) {
+        firsts[column]++;
+      }
+    }
+    return firsts;
   }
 
   private int[] chooseRepresentatives() {
@@ -265,28 +291,29 @@ final class SingleColumnSearch {
     return chosen;
   }
 
-  private void proposeDependencies(int lhs, List<Proposal> proposals) {
+  private void addDependencies(int lhs, List<Proposal> proposals) {
     if (representatives[lhs] != lhs) {
       if (isAlternateIdentifier(lhs, representatives[lhs])) {
         proposals.add(proposeIdentifier(lhs, representatives[lhs]));
       }
       return;
     }
-    if (countDependents(lhs) == 0) {
-      return;
-    }
-    RowGroups groups = rows.refineGroups(judge.sample.getIds(lhs));
     for (int rhs = 0; rhs < judge.columnCount; rhs++) {
-      if (determines(lhs, rhs) && !approximatesOtherDeterminant(lhs, rhs)) {
-        Proposal rule = new Proposal(judge.emptySet.with(lhs), rhs);
-        List<int[]> determinantIds = judge.listIds(listOtherDeterminants(rule.lhs(), rhs));
-        if (determinantIds.isEmpty()
-            || judge.isRealDependency(
-                rule, groups, judge.createTrials(rows, lhs, groups, rhs), determinantIds)) {
-          proposals.add(rule);
-        }
+      if (determines(lhs, rhs)) {
+        proposals.add(new Proposal(judge.emptySet.with(lhs), rhs));
       }
     }
+  }
+
+  /** An alternate identifier needs no such test. */
+  private boolean isRealBesideOtherDeterminants(Proposal rule, Compute compute) {
+    int lhs = rule.lhs().toArray()[0];
+    int[] others = listOtherDeterminants(rule.lhs(), rule.rhs());
+    if (representatives[lhs] != lhs || others.length == 0) {
+      return true;
+    }
+    return !approximatesOtherDeterminant(lhs, rule.rhs())
+        && compute.call(() -> judge.isRealDependency(rows, rule, judge.listIds(others), List.of()));
   }
 
   /**
