@@ -226,7 +226,7 @@ class FaultPropertyTest {
             SearchConfig.builder()
                 .setSampleRowCount(64)
                 .setShortJobWorkPerThread(0)
-                .setMinNearRuleRowCount(0)
+                .setMinNearRuleRowCount(0).setMinNearRulePivotCount(0)
                 .setMinPilotBytes(chooseElement(random, 1L, Long.MAX_VALUE))
                 .setMinHeavyRowCount(chooseElement(random, 16, 1024))
                 .setMaxWaveBytes(2048)

@@ -74,7 +74,7 @@ public final class NearRuleSearch {
     for (Rules rules :
         new NearRuleSampler(state.space, sample).listRules(state.cover.getRhs(), session.compute)) {
       compareMinorityRows(rules);
-      if (!rules.lhs().isEmpty()) {
+      if (!rules.lhs().isEmpty() && pivotCount >= session.config.minNearRulePivotCount()) {
         planRegion(new Item(rules.lhs(), removeDecided(rules.lhs(), rules.rhs())));
       }
     }
