@@ -226,7 +226,8 @@ class EnginePropertyTest {
           SearchConfig config =
               SearchConfig.builder()
                   .setSampleRowCount(EngineScenario.chooseElement(random, 64, 256, 2048))
-                  .setMinNearRuleRowCount(0).setMinNearRulePivotCount(0)
+                  .setMinNearRuleRowCount(0)
+                  .setMinNearRulePivotCount(0)
                   .setShortJobWorkPerThread(EngineScenario.chooseElement(random, 20_000L, 1L << 30))
                   .setMinHeavyRowCount(EngineScenario.chooseElement(random, 4L, 1024L))
                   .setMaxWaveBytes(EngineScenario.chooseElement(random, 1024L, 1L << 30))

@@ -78,7 +78,8 @@ record EngineScenario(
             .setMinHeavyRowCount(minHeavyRowCount)
             .setMaxGroupRowCount(
                 minHeavyRowCount <= 16 ? 4 * minHeavyRowCount : defaults.maxGroupRowCount())
-            .setMinNearRuleRowCount(sampleRowCount == 8 ? defaults.minNearRuleRowCount() : 0).setMinNearRulePivotCount(0)
+            .setMinNearRuleRowCount(sampleRowCount == 8 ? defaults.minNearRuleRowCount() : 0)
+            .setMinNearRulePivotCount(0)
             .setMaxConflictCount(chooseElement(random, 1, 4, defaults.maxConflictCount()))
             .setMinPilotBytes(chooseElement(random, 1L, 256L, defaults.minPilotBytes()))
             .setShortJobWorkPerThread(

@@ -80,7 +80,7 @@ public record SearchConfig(
               .setMaxWaveBytes(2 << 20)
               .setMinHeavyRowCount(256)
               .setMinNearRuleRowCount(0)
-.setMinNearRulePivotCount(0)
+              .setMinNearRulePivotCount(0)
               .setMaxGroupRowCount(1 << 13)
               .setMinPilotBytes(16 << 10)
               .setMinCompressedRowCount(0)

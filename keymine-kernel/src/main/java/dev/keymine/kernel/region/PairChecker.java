@@ -29,7 +29,7 @@ final class PairChecker {
   private static final int TRIAL_LOOKUP_COUNT = 4;
 
   /** A plan is kept if one check sends it this fraction of a full list of pending pairs. */
-  private static final int KEPT_PLAN_DIVISOR = 32;
+  private static final int KEPT_PLAN_DIVISOR = 8;
 
   /** Pairs wait at least until their lookups would cost as much as this many small plans. */
   private static final int MIN_PLANS_PER_CHECK = 16;
