@@ -1,5 +1,7 @@
 package dev.keymine.testing;
 
+import dev.keymine.api.JobOptions;
+import dev.keymine.engine.shuffle.protocol.SampleRows;
 import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static dev.keymine.testing.FaultyCluster.createTag;
 import static dev.keymine.testing.FaultyCluster.waitUntil;
@@ -199,6 +201,26 @@ class FaultScenarioTest {
 
     assertComplete(outcome);
     assertThat(outcome.statistics().counters()).containsEntry("retries", 1L);
+  }
+
+  @Test
+  void gathersTheTableAgainAfterAReservationHasDroppedIt() throws IOException {
+    startCluster(Resources.DEFAULT);
+    AtomicBoolean reclaiming = new AtomicBoolean(true);
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof SampleRows && reclaiming.getAndSet(false)) {
+        cluster.reclaimMemory(DRIVER_ID);
+      }
+      return cluster.network.deliverMessage(message);
+    });
+
+    JobOutcome outcome =
+        cluster.runJob(DRIVER_ID, TAG, snapshot, JobOptions.DEFAULT, SearchConfig.DEFAULT);
+
+    assertComplete(outcome);
+    assertThat(outcome.statistics().counters())
+        .containsEntry("retries", 1L)
+        .containsEntry("gatherers", 2L);
   }
 
   @Test

@@ -35,6 +35,8 @@ final class NodeJavaOptions {
     }
     if (heapBytes < TINY_HEAP_BYTES) {
       options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:-AOTReplayTraining"));
+      // Without C2, the vector kernel would lose its trials for several seconds.
+      options.add("-Dkeymine.scalarKernels=true");
       // Otherwise the codec's reflection generates and compiles classes for each type of message.
       options.add("-Djdk.reflect.useNativeAccessorOnly=true");
     }

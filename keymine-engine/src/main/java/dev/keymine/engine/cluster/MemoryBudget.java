@@ -27,7 +27,7 @@ public record MemoryBudget(long totalBytes) {
     /** Of the heap: the metadata of copied segments. */
     SEGMENT_INDEX(16),
     /** The codes of other workers' splits that one job has gathered. */
-    GATHERED_SPLITS(8),
+    GATHERED_SPLITS(4),
 
     /** The threads that pack one output, unless the fewest exceed it. */
     PACK_BUFFERS(12),

@@ -44,7 +44,6 @@ public final class ResultBuilder {
   /** With several workers, a region takes a few seconds at most. */
   private static final long MAX_SHARED_ITEM_COUNT = 1 << 22;
 
-  /** The replies of all workers must fit the driver together, so more would shrink the regions. */
   private static final int MAX_WORKER_COUNT = 256;
 
   private static final int REPLY_BYTES_PER_ITEM = 4;
@@ -164,11 +163,16 @@ public final class ResultBuilder {
   private static long countRegionWords(ClusterSession session) {
     long poolBytes = session.workers.getMinMemoryBudget().totalBytes();
     long count = (long) (POOL_SHARE_PER_REGION * poolBytes / LoadedCover.BYTES_PER_ITEM_WORD);
-    int workerCount = Math.min(MAX_WORKER_COUNT, session.workers.listReachableIds().size());
-    return workerCount <= 1
-        ? Math.min(count, Integer.MAX_VALUE / 4)
-        : Math.min(
-            Math.min(count, MAX_SHARED_ITEM_COUNT), poolBytes / REPLY_BYTES_PER_ITEM / workerCount);
+    return Math.min(
+        count,
+        session.workers.listReachableIds().size() <= 1 ? Integer.MAX_VALUE / 4 : MAX_SHARED_ITEM_COUNT);
+  }
+
+  /** Returns how many workers' replies fit the driver together. */
+  private long countWorkers() {
+    long poolBytes = session.workers.getMinMemoryBudget().totalBytes();
+    return Math.clamp(
+        poolBytes / REPLY_BYTES_PER_ITEM / Math.max(1, countRegionWords(session)), 1, MAX_WORKER_COUNT);
   }
 
   private EncodedItems enumerateAll(Region lattice) {
@@ -189,7 +193,7 @@ public final class ResultBuilder {
     List<String> otherIds =
         session.workers.listReducerIds().stream()
             .filter(workerId -> !workerId.equals(driverId))
-            .limit(MAX_WORKER_COUNT - 1)
+            .limit(countWorkers() - 1)
             .toList();
     try (ExecutorService executor =
         Executors.newThreadPerTaskExecutor(

@@ -85,15 +85,8 @@ final class BackgroundRules {
                   && GroupSampler.computeMemoryBytes(session.rowCount, columnIndexes.length)
                       <= sampleMemoryBytes);
       if (!attempt.overlapsSearch) {
-        awaitSample();
+        Futures.await(attempt.sampled);
       }
-    }
-  }
-
-  /** Returns once the attempt no longer needs the rows in the order of their shards. */
-  void awaitSample() {
-    if (attempt != null) {
-      Futures.await(attempt.sampled);
     }
   }
 

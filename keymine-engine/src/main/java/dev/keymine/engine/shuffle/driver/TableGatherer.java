@@ -29,7 +29,7 @@ final class TableGatherer {
   private static final double MAX_WORKER_BYTES = 32 << 20;
 
   /** Several gatherers must replace this many senders each. */
-  private static final int MIN_SENDERS_PER_GATHERER = 4;
+  private static final int MIN_SENDERS_PER_GATHERER = 3;
 
   /** With a slice of this size, a message costs half as much CPU time as its payload. */
   private static final double MIN_SLICE_BYTES = 64 << 10;

@@ -1,5 +1,8 @@
 package dev.keymine.engine.shuffle.worker;
 
+import java.util.HashMap;
+import java.util.function.Predicate;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -24,11 +27,16 @@ final class GatheredSplits implements JobRegistry.Resource {
   private static final int BLOCK_OVERHEAD_BYTES = 24;
 
   private final WorkerContext context;
-  private final MemoryAccount memory;
-  private final Map<String, Split> splitsByKey = new ConcurrentHashMap<>();
+  private final GatheredMemory memory;
+
+  @GuardedBy("this")
+  private final Map<String, Split> splitsByKey = new HashMap<>();
+
+  @GuardedBy("this")
+  private boolean released;
 
   /** {@code positionByColumn} is the index of each table column's block, or -1. */
-  private record Split(GatherSplits.PackedSplit packed, int[] positionByColumn)
+  private record Split(String encodingId, GatherSplits.PackedSplit packed, int[] positionByColumn)
       implements EncodedShard {
     @Override
     public long getFirstRow() {
@@ -68,7 +76,7 @@ final class GatheredSplits implements JobRegistry.Resource {
     }
   }
 
-  GatheredSplits(WorkerContext context, MemoryAccount memory) {
+  GatheredSplits(WorkerContext context, GatheredMemory memory) {
     this.context = context;
     this.memory = memory;
   }
@@ -99,11 +107,7 @@ final class GatheredSplits implements JobRegistry.Resource {
 
   /** Drops the splits of other encodings, and fetches those of {@code request} that are missing. */
   GatherSplits.Reply gatherSplits(GatherSplits request) {
-    splitsByKey.forEach((key, split) -> {
-      if (!key.equals(createKey(request.encodingId(), split.packed.splitId()))) {
-        releaseSplit(splitsByKey.remove(key));
-      }
-    });
+    var _ = dropSplits(encodingId -> !encodingId.equals(request.encodingId()));
     int[] positionByColumn = new int[Arrays.stream(request.columnIndexes()).max().orElse(0) + 1];
     Arrays.fill(positionByColumn, -1);
     for (int i = 0; i < request.columnIndexes().length; i++) {
@@ -115,23 +119,45 @@ final class GatheredSplits implements JobRegistry.Resource {
         context.config().getCallConcurrency(),
         source -> {
           for (GatherSplits.PackedSplit packed : fetchMissingSplits(request, source)) {
-            Split split = new Split(packed, positionByColumn);
-            memory.reserve(split.countBytes());
+            Split split = new Split(request.encodingId(), packed, positionByColumn);
+            memory.reserveBytes(split.countBytes());
+            memory.releaseBytes(putSplit(split) ? 0 : split.countBytes());
             receivedBytes.add(split.countBytes());
-            releaseSplit(splitsByKey.put(createKey(request.encodingId(), packed.splitId()), split));
           }
         });
     return new GatherSplits.Reply(receivedBytes.sum());
   }
 
-  @Nullable EncodedShard findSplit(String encodingId, int splitId) {
+  synchronized @Nullable EncodedShard findSplit(String encodingId, int splitId) {
     return splitsByKey.get(createKey(encodingId, splitId));
   }
 
+  synchronized long countBytes() {
+    return splitsByKey.values().stream().mapToLong(Split::countBytes).sum();
+  }
+
+  /** Drops the splits of the encodings that {@code filter} accepts, and returns their bytes. */
+  synchronized long dropSplits(Predicate<String> filter) {
+    long previousBytes = countBytes();
+    splitsByKey.values().removeIf(split -> filter.test(split.encodingId));
+    long droppedBytes = previousBytes - countBytes();
+    memory.releaseBytes(droppedBytes);
+    return droppedBytes;
+  }
+
   @Override
-  public void release() {
-    memory.close();
-    splitsByKey.clear();
+  public synchronized void release() {
+    released = true;
+    memory.removeOwner(this);
+    var _ = dropSplits(_ -> true);
+  }
+
+  private synchronized boolean putSplit(Split split) {
+    if (released) {
+      return false;
+    }
+    memory.addOwner(this);
+    return splitsByKey.putIfAbsent(createKey(split.encodingId, split.packed.splitId()), split) == null;
   }
 
   private List<GatherSplits.PackedSplit> fetchMissingSplits(
@@ -148,10 +174,6 @@ final class GatheredSplits implements JobRegistry.Resource {
     } catch (KeymineException e) {
       throw e.attributeToPeer(source.workerId());
     }
-  }
-
-  private void releaseSplit(@Nullable Split split) {
-    memory.release(split == null ? 0 : split.countBytes());
   }
 
   private static String createKey(String encodingId, int splitId) {

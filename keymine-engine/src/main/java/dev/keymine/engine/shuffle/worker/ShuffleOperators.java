@@ -26,11 +26,13 @@ public final class ShuffleOperators {
   private final WorkerContext context;
   private final ScopeOperators scopes;
   private final OutputMemory outputMemory;
+  private final GatheredMemory gatheredMemory;
 
   public ShuffleOperators(WorkerContext context, EncodingOperators encodings) {
     this.context = context;
     scopes = new ScopeOperators(context, encodings);
     outputMemory = new OutputMemory(context.memory());
+    gatheredMemory = new GatheredMemory(context.memory());
   }
 
   public void registerHandlers(RequestRouter router) {
@@ -140,7 +142,7 @@ public final class ShuffleOperators {
             tag,
             GatheredSplits.class,
             GatheredSplits.class,
-            () -> new GatheredSplits(context, new MemoryAccount(context.getMemory(tag))));
+            () -> new GatheredSplits(context, gatheredMemory));
   }
 
   /** Lists the chunks of some splits of this worker, or throws {@code STATE_LOST}. */

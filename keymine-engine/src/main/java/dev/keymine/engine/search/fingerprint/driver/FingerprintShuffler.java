@@ -28,6 +28,12 @@ public final class FingerprintShuffler {
   private static final double PARTITION_WORD_COUNT = 1 << 14;
 
   private static final int PARTITIONS_PER_REDUCER = 8;
+  /** A reducer fetches this many prefixes from a sender for the cost of the message itself. */
+  private static final double MIN_SLICE_RECORD_COUNT = 1 << 14;
+
+  /** A reducer compares this many records in a fraction of a second. */
+  private static final double MAX_REDUCER_RECORD_COUNT = 1 << 21;
+
   private static final int PILOT_DIVISOR = 32;
 
   private static final int MAX_UNPILOTED_WORD_COUNT = 3;
@@ -95,6 +101,13 @@ public final class FingerprintShuffler {
     double recordCount = Math.min((double) session.rowCount, senderKeyCount * senderCount);
     int reducerCount =
         shuffler.chooseReducerCount(recordCount, 4 * recordCount * layout.getByteCount());
+    if (session.options.reducerCount() == 0) {
+      double sufficientCount =
+          Math.max(
+              recordCount / senderCount / MIN_SLICE_RECORD_COUNT,
+              recordCount / Math.min(MAX_REDUCER_RECORD_COUNT, getCapacityBytes() / layout.getByteCount()));
+      reducerCount = (int) Math.min(reducerCount, Math.ceil(sufficientCount + 0.01));
+    }
     boolean needsPilot =
         (doubtful || layout.getWordCount() > MAX_UNPILOTED_WORD_COUNT)
             && recordCount * Long.BYTES >= (double) session.config.minPilotBytes()

@@ -34,7 +34,7 @@ public final class RegionSearch {
   private static final long BYTES_PER_SLOT = 1L << 30;
 
   /** A cell has few tasks, so a large cluster needs more cells than pivots at once. */
-  private static final int WORKERS_PER_CELL = 4;
+  private static final int WORKERS_PER_CELL = 2;
 
   private static final int MAX_CELL_SLOT_COUNT = 32;
 

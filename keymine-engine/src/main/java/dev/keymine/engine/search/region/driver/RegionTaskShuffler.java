@@ -41,6 +41,11 @@ final class RegionTaskShuffler {
    */
   private static final int MIN_BUCKET_COUNT = 2048;
 
+  /** A reducer searches this many bytes in about the time that it takes to plan their region. */
+  private static final double MIN_REDUCER_BYTES = 1 << 20;
+
+  private static final int MIN_PIVOT_REDUCER_COUNT = 8;
+
   /** The largest task may have this share of what a worker receives for all pivots. */
   private static final double MAX_RECEIVED_SHARE = 0.5;
 
@@ -176,7 +181,7 @@ final class RegionTaskShuffler {
         new ShufflePlan(
             List.of(createStream(light, key, layout, tuples)),
             bucketBytes,
-            shuffler.chooseReducerCount((double) session.rowCount, tableBytes),
+            countReducers(task, Arrays.stream(bucketBytes).sum(), tableBytes),
             createWrapper(rows),
             /* locateSplits= */ null,
             ShufflePlan.Scheduling.SLOW_START);
@@ -256,6 +261,14 @@ final class RegionTaskShuffler {
         appendFlag(RecordLayout.create(0, columnIndexes, session.table.getCodeBits(columnIndexes))),
         blockCount,
         partners);
+  }
+
+  /** Each reducer repeats a region's plans, so small regions run side by side on few reducers. */
+  private int countReducers(RegionTask task, double stageBytes, double tableBytes) {
+    double reducerBytes = Math.min(MIN_REDUCER_BYTES, shuffler.getWaveCapacityBytes() / 64);
+    double count =
+        Math.max(task.isWithinCell() ? 1 : MIN_PIVOT_REDUCER_COUNT, stageBytes / reducerBytes);
+    return (int) Math.min(Math.ceil(count), shuffler.chooseReducerCount((double) session.rowCount, tableBytes));
   }
 
   private int countBuckets(double tableBytes) {
