@@ -1,13 +1,12 @@
 package dev.keymine.testing;
 
-import dev.keymine.api.JobOptions;
-import dev.keymine.engine.shuffle.protocol.SampleRows;
 import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static dev.keymine.testing.FaultyCluster.createTag;
 import static dev.keymine.testing.FaultyCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -24,6 +23,7 @@ import dev.keymine.engine.shuffle.protocol.LoadTask;
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.engine.shuffle.protocol.ReleaseLease;
+import dev.keymine.engine.shuffle.protocol.SampleRows;
 import dev.keymine.engine.shuffle.worker.LeaseKey;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.ByteSlice;

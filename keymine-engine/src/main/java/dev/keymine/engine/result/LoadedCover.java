@@ -1,8 +1,6 @@
 package dev.keymine.engine.result;
 
 import dev.keymine.common.Compute;
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.result.ResultRequests.CoverHeader;
 import dev.keymine.engine.result.ResultRequests.EnumerateRegion;
@@ -83,19 +81,6 @@ final class LoadedCover implements JobRegistry.Resource {
         poolBytes / POOL_BYTES_PER_ROOT_WORD / wordCount, MIN_ROOT_SET_COUNT, 1 << 28);
   }
 
-  /** Returns false if the pool lacks {@code bytes}. */
-  static boolean tryReserve(MemoryAccount memory, long bytes) {
-    try {
-      memory.reserve(bytes);
-      return true;
-    } catch (KeymineException e) {
-      if (e.getCode() != ErrorCode.MEMORY_EXHAUSTED) {
-        throw e;
-      }
-      return false;
-    }
-  }
-
   /** Makes the cover available to requests, or releases it if another copy already is. */
   void register(JobTag tag) {
     String key = createKey(header.coverId());
@@ -137,7 +122,7 @@ final class LoadedCover implements JobRegistry.Resource {
   private long reserveItems(MemoryAccount memory, long itemCount) {
     long bytesPerItem = (long) BYTES_PER_ITEM_WORD * header.rhs().words().length;
     long missingBytes = itemCount * bytesPerItem - UNRESERVED_BYTES - memory.getReservedBytes();
-    return missingBytes <= 0 || tryReserve(memory, missingBytes)
+    return missingBytes <= 0 || memory.tryReserve(missingBytes)
         ? itemCount
         : (UNRESERVED_BYTES + memory.getReservedBytes()) / bytesPerItem;
   }

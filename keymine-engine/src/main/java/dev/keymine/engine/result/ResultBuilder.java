@@ -138,7 +138,7 @@ public final class ResultBuilder {
       ClusterSession session, CoverHeader header, MemoryAccount memory) {
     long poolBytes = session.engineConfig.memoryBytes();
     long bytes = LoadedCover.estimateBytes(header, poolBytes);
-    if (!LoadedCover.tryReserve(memory, bytes) && bytes > poolBytes * UNRESERVED_POOL_SHARE) {
+    if (!memory.tryReserve(bytes) && bytes > poolBytes * UNRESERVED_POOL_SHARE) {
       session.attempts.retryWithoutShards(
           () -> memory.reserve(Math.min(bytes, (long) (poolBytes * MAX_COVER_POOL_SHARE))));
     }
@@ -165,14 +165,18 @@ public final class ResultBuilder {
     long count = (long) (POOL_SHARE_PER_REGION * poolBytes / LoadedCover.BYTES_PER_ITEM_WORD);
     return Math.min(
         count,
-        session.workers.listReachableIds().size() <= 1 ? Integer.MAX_VALUE / 4 : MAX_SHARED_ITEM_COUNT);
+        session.workers.listReachableIds().size() <= 1
+            ? Integer.MAX_VALUE / 4
+            : MAX_SHARED_ITEM_COUNT);
   }
 
   /** Returns how many workers' replies fit the driver together. */
   private long countWorkers() {
     long poolBytes = session.workers.getMinMemoryBudget().totalBytes();
     return Math.clamp(
-        poolBytes / REPLY_BYTES_PER_ITEM / Math.max(1, countRegionWords(session)), 1, MAX_WORKER_COUNT);
+        poolBytes / REPLY_BYTES_PER_ITEM / Math.max(1, countRegionWords(session)),
+        1,
+        MAX_WORKER_COUNT);
   }
 
   private EncodedItems enumerateAll(Region lattice) {

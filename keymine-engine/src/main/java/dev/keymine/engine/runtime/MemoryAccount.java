@@ -56,6 +56,19 @@ public final class MemoryAccount implements AutoCloseable {
         ErrorCode.STATE_LOST, "The state that owns this memory has been released");
   }
 
+  /** As {@link #reserve}, but returns false if the pool refuses. */
+  public boolean tryReserve(long bytes) {
+    try {
+      reserve(bytes);
+      return true;
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.MEMORY_EXHAUSTED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   /** Releases a part of the reservation. It has no effect if the account is closed. */
   public synchronized void release(long bytes) {
     if (!closed && bytes > 0) {

@@ -8,19 +8,22 @@ import java.util.Deque;
 import java.util.function.Predicate;
 
 /**
- * Runs the waves of one wide or narrow shuffle. Later waves proceed in the background while the
- * caller's thread finishes the oldest, and a fault repeats only the open ones.
+ * Runs the waves of one narrow shuffle. Later waves proceed in the background while the caller's
+ * thread finishes the oldest, and a fault repeats only the open ones. A worker divides a wave that
+ * it cannot hold; only if that fails too do the next waves shrink, and they grow again with each
+ * success.
  */
 final class WaveScheduler<P> {
   private static final int MAX_CAPACITY_DIVISOR = 64;
+  private static final double RECOVERY_FACTOR = 1.5;
 
   private final ClusterSession session;
   private final PendingWave.Starter<P> starter;
-  private final double minCapacityBytes;
+  private final double maxCapacityBytes;
+  private final int maxOpenCount;
   private final Deque<PendingWave<P>> openWaves = new ArrayDeque<>();
   private P unfinished;
   private double capacityBytes;
-  private int maxOpenCount;
 
   /** The open waves have at most twice {@code capacityBytes} together. */
   WaveScheduler(
@@ -34,7 +37,7 @@ final class WaveScheduler<P> {
     this.capacityBytes = capacityBytes;
     this.maxOpenCount = maxOpenCount;
     unfinished = plan;
-    minCapacityBytes = capacityBytes / MAX_CAPACITY_DIVISOR;
+    maxCapacityBytes = capacityBytes;
   }
 
   /**
@@ -58,7 +61,7 @@ final class WaveScheduler<P> {
       session.statistics.addCount("prefetched_waves", Math.min(openWaves.size(), 1));
       P plan = openWaves.isEmpty() ? unfinished : openWaves.getLast().remainder();
       while (!isFinished.test(plan)
-          && openWaves.size() < maxOpenCount
+          && openWaves.size() < (capacityBytes < maxCapacityBytes ? 1 : maxOpenCount)
           && sumOpenBytes() <= capacityBytes) {
         openWaves.addLast(starter.startWave(plan, capacityBytes));
         plan = openWaves.getLast().remainder();
@@ -66,13 +69,13 @@ final class WaveScheduler<P> {
       PendingWave<P> oldest = openWaves.getFirst();
       oldest.finish().run();
       openWaves.removeFirst().close().run();
+      capacityBytes = Math.min(maxCapacityBytes, RECOVERY_FACTOR * capacityBytes);
       return oldest.remainder();
     } catch (RuntimeException | Error e) {
       if (KeymineException.from(e).getCode() == ErrorCode.MEMORY_EXHAUSTED) {
         double largestBytes =
             openWaves.stream().mapToDouble(this::getBytes).max().orElse(capacityBytes);
-        capacityBytes = Math.max(minCapacityBytes, largestBytes / 2);
-        maxOpenCount = 1;
+        capacityBytes = Math.max(maxCapacityBytes / MAX_CAPACITY_DIVISOR, largestBytes / 2);
       }
       closeWaves();
       throw e;

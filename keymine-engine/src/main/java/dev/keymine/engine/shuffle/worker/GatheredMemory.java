@@ -19,7 +19,9 @@ final class GatheredMemory {
     pool.addReclaimer(reclaimer);
   }
 
-  /** Reserves {@code bytes} without dropping gathered splits, or throws {@code MEMORY_EXHAUSTED}. */
+  /**
+   * Reserves {@code bytes} without dropping gathered splits, or throws {@code MEMORY_EXHAUSTED}.
+   */
   void reserveBytes(long bytes) {
     pool.reserveBefore(reclaimer, bytes);
   }

@@ -1,7 +1,5 @@
 package dev.keymine.engine.shuffle.worker;
 
-import java.util.HashMap;
-import java.util.function.Predicate;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
@@ -9,15 +7,15 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.runtime.JobRegistry;
-import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.protocol.GatherSplits;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -157,7 +155,8 @@ final class GatheredSplits implements JobRegistry.Resource {
       return false;
     }
     memory.addOwner(this);
-    return splitsByKey.putIfAbsent(createKey(split.encodingId, split.packed.splitId()), split) == null;
+    return splitsByKey.putIfAbsent(createKey(split.encodingId, split.packed.splitId()), split)
+        == null;
   }
 
   private List<GatherSplits.PackedSplit> fetchMissingSplits(

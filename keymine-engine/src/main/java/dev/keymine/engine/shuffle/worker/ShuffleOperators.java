@@ -3,7 +3,6 @@ package dev.keymine.engine.shuffle.worker;
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.encoding.worker.EncodingOperators;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.scope.ScopeOperators;
 import dev.keymine.engine.shuffle.protocol.FindRows;

@@ -28,6 +28,7 @@ public final class FingerprintShuffler {
   private static final double PARTITION_WORD_COUNT = 1 << 14;
 
   private static final int PARTITIONS_PER_REDUCER = 8;
+
   /** A reducer fetches this many prefixes from a sender for the cost of the message itself. */
   private static final double MIN_SLICE_RECORD_COUNT = 1 << 14;
 
@@ -105,7 +106,8 @@ public final class FingerprintShuffler {
       double sufficientCount =
           Math.max(
               recordCount / senderCount / MIN_SLICE_RECORD_COUNT,
-              recordCount / Math.min(MAX_REDUCER_RECORD_COUNT, getCapacityBytes() / layout.getByteCount()));
+              recordCount
+                  / Math.min(MAX_REDUCER_RECORD_COUNT, getCapacityBytes() / layout.getByteCount()));
       reducerCount = (int) Math.min(reducerCount, Math.ceil(sufficientCount + 0.01));
     }
     boolean needsPilot =

@@ -3,6 +3,8 @@ package dev.keymine.engine.search.fingerprint.worker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.search.fingerprint.protocol.FingerprintOutcome;
 import dev.keymine.lattice.SetList;
+import java.util.Arrays;
+import java.util.List;
 
 /** The conflicting keys of one plan on one worker, up to a limit. Thread-safe. */
 final class ConflictCollector {
@@ -23,6 +25,18 @@ final class ConflictCollector {
     } else {
       overflowed = true;
     }
+  }
+
+  /** Returns the outcome of all the disjoint partitions of {@code parts}. */
+  static FingerprintOutcome mergeOutcomes(List<FingerprintOutcome> parts, int limit) {
+    long[] keys =
+        parts.stream().flatMapToLong(part -> Arrays.stream(part.conflictingKeys())).toArray();
+    return new FingerprintOutcome(
+        Arrays.copyOf(keys, Math.min(keys.length, limit)),
+        keys.length > limit || parts.stream().anyMatch(FingerprintOutcome::overflowed),
+        parts.stream().mapToLong(FingerprintOutcome::nullRowCount).sum(),
+        parts.stream().mapToLong(FingerprintOutcome::recordCount).sum(),
+        parts.stream().mapToLong(FingerprintOutcome::repeatCount).sum());
   }
 
   boolean hasOverflowed() {

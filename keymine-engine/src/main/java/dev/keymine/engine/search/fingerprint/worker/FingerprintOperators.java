@@ -51,11 +51,11 @@ public final class FingerprintOperators {
   }
 
   /** The records of one execution of {@link SortFingerprints}, by plan. */
-  private record Attempt(List<SortedFingerprints> plans, MemoryAccount memory)
+  private record Attempt(List<SortedFingerprints> plans, KeptRecords records)
       implements JobRegistry.Resource {
     @Override
     public void release() {
-      memory.close();
+      records.close();
     }
   }
 
@@ -90,7 +90,7 @@ public final class FingerprintOperators {
     long rowCount = Chunk.countRows(chunks);
     Compute compute = context.getCompute(request.tag());
     Memory memory = context.getMemory(request.tag());
-    MemoryAccount keptMemory = new MemoryAccount(memory);
+    KeptRecords kept = new KeptRecords(memory, context.disk());
     try {
       int threadCount = compute.getThreadCount();
       List<SortedFingerprints> plans =
@@ -104,22 +104,28 @@ public final class FingerprintOperators {
                     scope == null
                         ? chunks
                         : ScopedRows.selectRows(chunks, plan.key(), scope, compute);
-                return new FingerprintSorter(request, plan, compute, memory, keptMemory)
-                    .sortRows(rows, Chunk.countRows(rows));
+                return SortedFingerprints.joinParts(
+                    plan,
+                    PlanHalver.runInParts(
+                        plan,
+                        part ->
+                            new FingerprintSorter(request, part, compute, memory, kept)
+                                .sortRows(rows, Chunk.countRows(rows)),
+                        kept::startSpilling),
+                    request.conflictLimit());
               });
       AttemptKey key = new AttemptKey(request.waveId(), ThreadLocalRandom.current().nextLong());
       if (request.keepsRecords()) {
         var _ =
             context
                 .jobs()
-                .getOrCreate(
-                    request.tag(), key, Attempt.class, () -> new Attempt(plans, keptMemory));
+                .getOrCreate(request.tag(), key, Attempt.class, () -> new Attempt(plans, kept));
       }
       List<FingerprintOutcome> outcomes = new ArrayList<>();
       plans.forEach(sorted -> outcomes.add(sorted.outcome()));
       return new SortFingerprints.Receipt(key.attemptId, rowCount, outcomes);
     } catch (RuntimeException | Error e) {
-      keptMemory.close();
+      kept.close();
       throw e;
     }
   }
@@ -140,7 +146,19 @@ public final class FingerprintOperators {
     FingerprintFetcher fetcher = new FingerprintFetcher(context, request);
     List<FingerprintOutcome> outcomes =
         Futures.mapConcurrently(
-            request.slices(), SLICE_CONCURRENCY, slice -> checkSlice(request, slice, fetcher));
+            request.slices(),
+            SLICE_CONCURRENCY,
+            slice ->
+                ConflictCollector.mergeOutcomes(
+                    PlanHalver.runInParts(
+                        slice.plan(),
+                        part ->
+                            checkSlice(
+                                request,
+                                new CheckFingerprints.Slice(slice.planIndex(), part),
+                                fetcher),
+                        () -> {}),
+                    request.conflictLimit()));
     return new CheckFingerprints.Reply(outcomes, fetcher.getTransferredBytes());
   }
 

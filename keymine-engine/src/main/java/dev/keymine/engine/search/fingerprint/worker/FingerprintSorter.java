@@ -8,8 +8,8 @@ import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.search.fingerprint.protocol.FingerprintPlan;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
-import dev.keymine.rpc.ByteSlice;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -28,28 +28,25 @@ final class FingerprintSorter {
   private final ConflictCollector conflicts;
   private final Compute compute;
   private final Memory memory;
-  private final MemoryAccount keptMemory;
+  private final KeptRecords kept;
   private final List<RunBuilder.Run> runs = new ArrayList<>();
   private final AtomicLong distinctCount = new AtomicLong();
-  private final ByteSlice[] prefixes;
-  private final ByteSlice[] tails;
+  private final SortedFingerprints.Partition[] partitions;
   private long nullRowCount;
 
-  /** The result is charged to {@code keptMemory}. */
   FingerprintSorter(
       SortFingerprints request,
       FingerprintPlan plan,
       Compute compute,
       Memory memory,
-      MemoryAccount keptMemory) {
+      KeptRecords kept) {
     this.plan = plan;
     this.compute = compute;
     this.memory = memory;
-    this.keptMemory = keptMemory;
+    this.kept = kept;
     keepsRecords = request.keepsRecords();
     conflicts = new ConflictCollector(request.conflictLimit());
-    prefixes = new ByteSlice[plan.getPartitionCount()];
-    tails = new ByteSlice[plan.getPartitionCount()];
+    partitions = new SortedFingerprints.Partition[plan.getPartitionCount()];
   }
 
   /** Sorts {@code chunks}, which have {@code rowCount} rows. */
@@ -58,17 +55,20 @@ final class FingerprintSorter {
       buildRuns(chunks, rowCount, runMemory);
       long recordCount = 0;
       for (RunBuilder.Run run : runs) {
-        recordCount += run.ends()[prefixes.length - 1];
+        recordCount += run.ends()[partitions.length - 1];
       }
-      int taskCount = countTasks(recordCount, prefixes.length);
+      int taskCount = countTasks(recordCount, partitions.length);
       compute.runAll(
           taskCount,
           task ->
               sortPartitions(
-                  task * prefixes.length / taskCount, (task + 1) * prefixes.length / taskCount));
+                  task * partitions.length / taskCount,
+                  (task + 1) * partitions.length / taskCount));
     }
     return new SortedFingerprints(
-        plan, conflicts.createOutcome(nullRowCount, distinctCount.get(), 0), prefixes, tails);
+        plan,
+        conflicts.createOutcome(nullRowCount, distinctCount.get(), 0),
+        Arrays.asList(partitions));
   }
 
   private int countTasks(long rowCount, int unitCount) {
@@ -122,10 +122,11 @@ final class FingerprintSorter {
         int keptCount = sorter.sortDistinct(plan.startPartition() + partition, plan.prefixBits());
         distinctCount.addAndGet(keptCount);
         if (keepsRecords) {
-          prefixes[partition] = sorter.encodePrefixes();
-          keptMemory.reserve(
-              prefixes[partition].data().length + (long) keptCount * plan.getTailBytes());
-          tails[partition] = sorter.encodeTails();
+          partitions[partition] =
+              new SortedFingerprints.Partition(
+                  keptCount,
+                  kept.keepBytes(sorter.encodePrefixes()),
+                  kept.keepBytes(sorter.encodeTails()));
         }
       }
     }

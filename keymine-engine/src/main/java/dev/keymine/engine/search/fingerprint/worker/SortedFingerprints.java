@@ -5,31 +5,49 @@ import dev.keymine.engine.search.fingerprint.protocol.FingerprintOutcome;
 import dev.keymine.engine.search.fingerprint.protocol.FingerprintPlan;
 import dev.keymine.rpc.ByteSlice;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * One sender's distinct records of one plan, in the form in which reducers fetch them.
  *
- * @param prefixes for each partition of the plan, the Elias-Fano list of its sorted prefixes
- * @param tails for each partition of the plan, the rest of those records
+ * @param partitions null where the sorting has stopped at an overflow, or keeps no records
  */
 record SortedFingerprints(
-    FingerprintPlan plan, FingerprintOutcome outcome, ByteSlice[] prefixes, ByteSlice[] tails) {
+    FingerprintPlan plan, FingerprintOutcome outcome, List<Partition> partitions) {
+  /**
+   * The records of one partition.
+   *
+   * @param prefixes the Elias-Fano list of the sorted prefixes
+   * @param tails the rest of those {@code recordCount} records
+   */
+  record Partition(int recordCount, Supplier<ByteSlice> prefixes, Supplier<ByteSlice> tails) {}
+
+  /** Joins {@code parts}, which have the partitions of {@code plan} in order. */
+  static SortedFingerprints joinParts(
+      FingerprintPlan plan, List<SortedFingerprints> parts, int conflictLimit) {
+    return new SortedFingerprints(
+        plan,
+        ConflictCollector.mergeOutcomes(
+            parts.stream().map(SortedFingerprints::outcome).toList(), conflictLimit),
+        parts.stream().flatMap(part -> part.partitions.stream()).toList());
+  }
+
   List<ByteSlice> readPartitions(FetchFingerprints request) {
     ByteSlice[] slices = new ByteSlice[request.endPartition() - request.startPartition()];
     for (int i = 0; i < slices.length; i++) {
-      int partition = request.startPartition() - plan.startPartition() + i;
+      Partition partition = partitions.get(request.startPartition() - plan.startPartition() + i);
       slices[i] =
           request.selections().isEmpty()
-              ? prefixes[partition]
+              ? partition.prefixes.get()
               : selectTails(partition, request.selections().get(i));
     }
     return List.of(slices);
   }
 
-  private ByteSlice selectTails(int partition, ByteSlice selection) {
-    ByteSlice source = tails[partition];
+  private ByteSlice selectTails(Partition partition, ByteSlice selection) {
+    ByteSlice source = partition.tails.get();
     int count = EliasFano.getCount(selection);
-    if (count == EliasFano.getCount(prefixes[partition])) {
+    if (count == partition.recordCount) {
       return source;
     }
     int[] indexes = new int[count];

@@ -268,7 +268,9 @@ final class RegionTaskShuffler {
     double reducerBytes = Math.min(MIN_REDUCER_BYTES, shuffler.getWaveCapacityBytes() / 64);
     double count =
         Math.max(task.isWithinCell() ? 1 : MIN_PIVOT_REDUCER_COUNT, stageBytes / reducerBytes);
-    return (int) Math.min(Math.ceil(count), shuffler.chooseReducerCount((double) session.rowCount, tableBytes));
+    return (int)
+        Math.min(
+            Math.ceil(count), shuffler.chooseReducerCount((double) session.rowCount, tableBytes));
   }
 
   private int countBuckets(double tableBytes) {

@@ -1,0 +1,61 @@
+package dev.keymine.engine.search.fingerprint.worker;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.Memory;
+import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.engine.runtime.ScratchFile;
+import dev.keymine.rpc.ByteSlice;
+import dev.keymine.storage.file.SharedDisk;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sorted records that a sender keeps for the reducers of one wave. They are in memory until the
+ * pool refuses a reservation of that wave, and the later ones in a scratch file. Thread-safe.
+ */
+final class KeptRecords implements AutoCloseable {
+  private final MemoryAccount memory;
+  private final SharedDisk disk;
+  private volatile boolean spilling;
+
+  @GuardedBy("this")
+  private @Nullable ScratchFile file;
+
+  KeptRecords(Memory pool, SharedDisk disk) {
+    memory = new MemoryAccount(pool);
+    this.disk = disk;
+  }
+
+  /** Keeps {@code bytes}, and returns their reader. It must precede {@link #close}. */
+  Supplier<ByteSlice> keepBytes(ByteSlice bytes) {
+    spilling = spilling || !memory.tryReserve(bytes.data().length);
+    if (!spilling) {
+      return () -> bytes;
+    }
+    ScratchFile target = openFile();
+    long fileOffset = target.appendBytes(bytes.data());
+    int dataLength = bytes.data().length;
+    int offset = bytes.offset();
+    int length = bytes.length();
+    return () -> new ByteSlice(target.readBytes(fileOffset, dataLength), offset, length);
+  }
+
+  /** Leaves the rest of the pool to the sorting. */
+  void startSpilling() {
+    spilling = true;
+  }
+
+  @Override
+  public synchronized void close() {
+    memory.close();
+    ScratchFile open = file;
+    if (open != null) {
+      Thread.startVirtualThread(open::close);
+    }
+  }
+
+  private synchronized ScratchFile openFile() {
+    file = file == null ? new ScratchFile(disk) : file;
+    return file;
+  }
+}
