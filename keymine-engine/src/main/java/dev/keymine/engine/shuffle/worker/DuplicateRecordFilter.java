@@ -1,5 +1,6 @@
 package dev.keymine.engine.shuffle.worker;
 
+import java.util.function.UnaryOperator;
 import dev.keymine.common.Compute;
 import dev.keymine.common.Hashes;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
@@ -20,6 +21,11 @@ final class DuplicateRecordFilter {
   private final long[][] partitions;
   private final int wordCount;
   private final boolean nullsDistinct;
+
+  /** The partitions with over two records. The first {@link #pilotCount} are the pilot. */
+  private final int[] indexes;
+
+  private final int pilotCount;
   private final AtomicLong readWordCount = new AtomicLong();
   private final AtomicLong removedWordCount = new AtomicLong();
 
@@ -27,30 +33,44 @@ final class DuplicateRecordFilter {
     this.partitions = partitions;
     wordCount = input.layout().getWordCount();
     nullsDistinct = input.nullsDistinct();
+
+    int[] filtered = new int[partitions.length];
+    int count = 0;
+    for (int i = 0; i < partitions.length; i++) {
+      filtered[count] = i;
+      count += partitions[i].length > 2 * wordCount + 1 ? 1 : 0;
+    }
+    indexes = Arrays.copyOf(filtered, count);
+    pilotCount = Math.ceilDiv(count, PILOT_STRIDE);
   }
 
   /** Replaces elements of {@code partitions}, unless few of their records are repeated. */
   static void removeDuplicates(long[][] partitions, StreamInput input, Compute compute) {
     DuplicateRecordFilter filter = new DuplicateRecordFilter(partitions, input);
-    int[] indexes = new int[partitions.length];
-    int count = 0;
-    for (int i = 0; i < partitions.length; i++) {
-      indexes[count] = i;
-      count += partitions[i].length > 2 * filter.wordCount + 1 ? 1 : 0;
+    if (filter.filterPilot(compute, UnaryOperator.identity())) {
+      compute.runAll(
+          filter.indexes.length - filter.pilotCount,
+          i -> filter.filterPartition(filter.indexes[filter.pilotCount + i], UnaryOperator.identity()));
     }
-    int pilotCount = Math.ceilDiv(count, PILOT_STRIDE);
-    compute.runAll(pilotCount, i -> filter.filterPartition(indexes[i]));
-    if (filter.removedWordCount.get() > MIN_REMOVED_SHARE * filter.readWordCount.get()) {
-      compute.runAll(count - pilotCount, i -> filter.filterPartition(indexes[pilotCount + i]));
-    }
+  }
+
+  /** Returns whether {@link #removeDuplicates} would filter all of {@code partitions}. */
+  static boolean hasManyDuplicates(long[][] partitions, StreamInput input, Compute compute) {
+    return new DuplicateRecordFilter(partitions.clone(), input).filterPilot(compute, long[]::clone);
+  }
+
+  /** Returns whether the pilot has removed many records. */
+  private boolean filterPilot(Compute compute, UnaryOperator<long[]> openRecords) {
+    compute.runAll(pilotCount, i -> filterPartition(indexes[i], openRecords));
+    return removedWordCount.get() > MIN_REMOVED_SHARE * readWordCount.get();
   }
 
   /**
    * All pairs of equal records have the same agree set, so one such pair stays. If NULLs are
    * distinct, that set depends on the record, and a pair of each stays.
    */
-  private void filterPartition(int index) {
-    long[] records = partitions[index];
+  private void filterPartition(int index, UnaryOperator<long[]> openRecords) {
+    long[] records = openRecords.apply(partitions[index]);
     int length = records.length - 1;
     // A slot holds one more than the offset of a kept record, negated once a pair of it is kept.
     int[] slots = new int[Integer.highestOneBit(length / wordCount * 3 / 2) * 2];

@@ -45,8 +45,9 @@ public final class PartialRecords {
    *
    * @param records as {@link TaskRecords#getPartitions} returns them
    * @param origins by partition and record, its index among all records
+   * @param hasManyDuplicates whether many records are equal. Only whole ones can be deduplicated.
    */
-  public record Partitions(long[][] records, int[][] origins) {
+  public record Partitions(long[][] records, int[][] origins, boolean hasManyDuplicates) {
     /** Returns the origins of {@code rows}, each a partition and then 32 bits of an index. */
     public int[] findOrigins(long[] rows) {
       return Arrays.stream(rows).mapToInt(row -> origins[(int) (row >>> 32)][(int) row]).toArray();
@@ -90,10 +91,11 @@ public final class PartialRecords {
     StreamInput partialInput =
         new StreamInput(
             input.taskId(), input.streamIndex(), input.key(), layout, input.nullsDistinct());
-    return new Partitions(
+    long[][] records =
         RecordPartitioner.partitionRecords(
-            listRecords(/* whole= */ false), partialInput, partitionCount, compute, origins),
-        origins);
+            listRecords(/* whole= */ false), partialInput, partitionCount, compute, origins);
+    return new Partitions(
+        records, origins, DuplicateRecordFilter.hasManyDuplicates(records, partialInput, compute));
   }
 
   /**

@@ -1,5 +1,9 @@
 package dev.keymine.engine.search.region.driver;
 
+import dev.keymine.engine.search.state.RegionTask;
+import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.engine.search.state.SearchState;
+import java.util.Objects;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
@@ -20,9 +24,23 @@ final class ColumnChooser {
   /** A smaller saving does not repay the messages of the fetch. */
   private static final double MAX_PARTIAL_SHARE = 0.92;
 
+  /**
+   * The kernel cannot skip the pairs that agree on an omitted column, so this share of the pairs of
+   * the route may do so at most.
+   */
+  private static final double MAX_AGREEMENT_RATE = 1.0 / 24;
+
+  private static final int MAX_SAMPLE_ROW_COUNT = 4096;
+
+  /** A column's rate in the whole table weighs as much as this many pairs of the route. */
+  private static final int TABLE_RATE_WEIGHT = 32;
+
   private final ClusterSession session;
   private final StreamFactory streams;
   private final ColumnSet wideColumns;
+
+  /** The counter of the region's bytes. */
+  final String bytesCounter;
 
   @GuardedBy("this")
   private ColumnSet omittedColumns;
@@ -31,16 +49,37 @@ final class ColumnChooser {
   @GuardedBy("this")
   private boolean findsFewSets;
 
-  /** {@code omittableColumns} are those of {@code wideColumns} on which all pairs differ. */
   ColumnChooser(
       ClusterSession session,
+      SearchState state,
       StreamFactory streams,
-      ColumnSet wideColumns,
-      ColumnSet omittableColumns) {
+      RowSample sample,
+      RegionTask task) {
     this.session = session;
     this.streams = streams;
-    this.wideColumns = wideColumns;
-    omittedColumns = omittableColumns;
+    wideColumns = streams.getWideColumns(task.route());
+    bytesCounter = task.isWithinCell() ? "heavy_value_bytes" : "light_value_bytes";
+
+    // The kernel reorders the records of a next night, which then could not be fetched.
+    ColumnSet omitted =
+        state.pairScope != null
+            ? state.space.getEmptySet()
+            : task.region()
+                .findDifferingColumns(wideColumns.minus(task.route()), state.space.closures());
+
+    if (!omitted.isEmpty() && !session.config.forcesPartialRecords()) {
+      RowSample rows = sample.selectRows(task.scope(), MAX_SAMPLE_ROW_COUNT);
+      long pairCount = rows.countValues(streams.getColumnIndexes(task.route())).pairCount();
+      for (int column : omitted.toArray()) {
+        double agreeingCount =
+            rows.countValues(streams.getColumnIndexes(task.route().with(column))).pairCount()
+                + TABLE_RATE_WEIGHT * Math.pow(2, -state.space.selectivityBits()[column]);
+        if (agreeingCount > MAX_AGREEMENT_RATE * (pairCount + TABLE_RATE_WEIGHT)) {
+          omitted = omitted.without(column);
+        }
+      }
+    }
+    omittedColumns = omitted;
   }
 
   /** Returns null for whole records. */
@@ -58,11 +97,16 @@ final class ColumnChooser {
         : null;
   }
 
+  /** Also counts the round's fetch in the statistics. */
   synchronized void recordRound(LoadedTask task, ValidateRows.Reply reply) {
     findsFewSets = MIN_ROWS_PER_NEW_SET * reply.newSetCount() <= task.getRecordCount(0);
     ValidateRows.Fetch fetch = reply.fetch();
     if (fetch != null) {
-      omittedColumns = omittedColumns.minus(fetch.neededColumns());
+      omittedColumns =
+          omittedColumns.minus(Objects.requireNonNullElse(fetch.neededColumns(), wideColumns));
+      session.statistics.countReceivedBytes(task.workerId(), fetch.sizeBytes());
+      session.statistics.addCount(bytesCounter, fetch.sizeBytes());
+      session.statistics.addCount("fetched_bytes", fetch.sizeBytes());
       session.statistics.addCount("partial_tasks", 1);
       session.statistics.addCount("completed_partial_tasks", fetch.completed() ? 1 : 0);
       session.statistics.addCount("foreign_pairs", fetch.foreignPairCount());

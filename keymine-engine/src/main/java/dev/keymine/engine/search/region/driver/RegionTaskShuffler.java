@@ -302,14 +302,6 @@ final class RegionTaskShuffler {
             session.tag, request, rows.scope().selectSplits(request.shardIndexes()));
   }
 
-  /** The kernel reorders the records of a next night, which then could not be fetched. */
-  private ColumnSet findOmittableColumns(RegionTask task, ColumnSet sentColumns) {
-    return findPairScope() != null
-        ? state.space.getEmptySet()
-        : task.region()
-            .findDifferingColumns(sentColumns.minus(task.route()), state.space.closures());
-  }
-
   private void shuffleRows(RegionTask task, ShufflePlan plan, Consumer<LoadedTask> finishTask) {
     session.statistics.addCount("wide_shuffles", 1);
     StreamPlan stream = plan.streams().getFirst();
@@ -320,31 +312,18 @@ final class RegionTaskShuffler {
             streams.getWideColumns(task.route()),
             plan.reducerCount(),
             RoundTask.UNLIMITED_PLANNING_WORK);
-    ColumnChooser chooser =
-        new ColumnChooser(
-            session, streams, input.sentColumns(), findOmittableColumns(task, input.sentColumns()));
-    String bytesCounter = task.isWithinCell() ? "heavy_value_bytes" : "light_value_bytes";
+    ColumnChooser chooser = new ColumnChooser(session, state, streams, sample, task);
 
     try (RegionRounds rounds = new RegionRounds(session, state, collector, task, input)) {
       shuffler.shuffleRows(
           plan.withPartialLayouts(chooser::chooseLayout),
           rows -> {
-            rounds.searchRows(
-                rows,
-                reply -> {
-                  chooser.recordRound(rows, reply);
-                  if (reply.fetch() != null) {
-                    session.statistics.countReceivedBytes(
-                        rows.workerId(), reply.fetch().sizeBytes());
-                    session.statistics.addCount(bytesCounter, reply.fetch().sizeBytes());
-                    session.statistics.addCount("fetched_bytes", reply.fetch().sizeBytes());
-                  }
-                });
+            rounds.searchRows(rows, reply -> chooser.recordRound(rows, reply));
             return rows;
           },
           rows -> {
             collector.flushSets();
-            session.statistics.addCount(bytesCounter, rows.receivedBytes());
+            session.statistics.addCount(chooser.bytesCounter, rows.receivedBytes());
             finishTask.accept(rows);
           });
     }

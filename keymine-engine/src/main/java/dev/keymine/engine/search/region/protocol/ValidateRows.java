@@ -43,8 +43,8 @@ public record ValidateRows(
    *
    * @param completed whether it needed those of all records
    * @param foreignPairCount see {@link OpenPairs}
-   * @param neededColumns those that the records of later tasks should have
+   * @param neededColumns those that the records of later tasks should have, or null for all
    */
   public record Fetch(
-      long sizeBytes, boolean completed, long foreignPairCount, ColumnSet neededColumns) {}
+      long sizeBytes, boolean completed, long foreignPairCount, @Nullable ColumnSet neededColumns) {}
 }

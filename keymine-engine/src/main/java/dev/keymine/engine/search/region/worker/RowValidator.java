@@ -76,6 +76,12 @@ final class RowValidator {
     }
 
     Listing listing = listOpenPairs(partial);
+    if (listing == null) {
+      var _ = partial.completeBlocks();
+      return new ValidateRows.Fetch(
+          partial.getFetchedBytes(), /* completed= */ true, 0, /* neededColumns= */ null);
+    }
+
     long[] rows =
         ActivityTrace.traceCall(
             "fetch_records",
@@ -105,8 +111,13 @@ final class RowValidator {
         compute.call(() -> pairs.chooseNeededColumns(rowCount)));
   }
 
-  private Listing listOpenPairs(PartialRecords partial) {
+  /** Returns null if repeated rows would multiply the pairs. */
+  private @Nullable Listing listOpenPairs(PartialRecords partial) {
     PartialRecords.Partitions partitions = partial.partitionRecords(finished.length, compute);
+    if (partitions.hasManyDuplicates()) {
+      return null;
+    }
+
     int maxPairCount =
         Math.clamp(
             request.recordCount() / MIN_ROWS_PER_OPEN_PAIR, MIN_OPEN_PAIR_LIMIT, Integer.MAX_VALUE);
