@@ -78,6 +78,7 @@ class NextNightPropertyTest {
         "inherited_counts",
         "narrow_checks",
         "wide_shuffles");
+    assertCounted(20, "partial_tasks", "fetched_bytes");
   }
 
   @Test

@@ -32,7 +32,8 @@ class PartialRecordsTest {
     // Each pivot has records of 12 bytes.
     assertThat(counters.get("light_value_bytes"))
         .isLessThan(counters.get("wide_shuffles") * table.rows().size() * 12 * 3 / 4);
-    assertThat(counters.get("completed_partial_tasks")).isLessThan(counters.get("partial_tasks") / 4);
+    assertThat(counters.get("completed_partial_tasks"))
+        .isLessThan(counters.get("partial_tasks") / 4);
   }
 
   @Test
@@ -77,7 +78,9 @@ class PartialRecordsTest {
   private JobOutcome runJob(RandomTable table, String name, long maxWaveBytes) throws IOException {
     try (FaultyCluster cluster =
         new FaultyCluster(
-            Files.createDirectory(root.resolve(name)), WORKER_COUNT, FaultyCluster.Resources.DEFAULT)) {
+            Files.createDirectory(root.resolve(name)),
+            WORKER_COUNT,
+            FaultyCluster.Resources.DEFAULT)) {
       cluster.writeShards(table, 1);
       return cluster.runJob(
           FaultyCluster.DRIVER_ID,

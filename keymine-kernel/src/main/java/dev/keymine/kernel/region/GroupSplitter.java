@@ -51,9 +51,9 @@ final class GroupSplitter {
 
   /**
    * Moves the flagged records of a partition to its start, and returns the offset of the first
-   * other one.
+   * other one. {@code indexes} has an element for each record, which moves with it.
    */
-  static int moveNewRecordsFirst(long[] records, RecordLayout layout) {
+  static int moveNewRecordsFirst(long[] records, RecordLayout layout, int[] indexes) {
     int wordCount = layout.getWordCount();
     int flagField = layout.findField(RecordLayout.NEW_ROW_COLUMN);
     int end = 0;
@@ -66,6 +66,9 @@ final class GroupSplitter {
             records[row + w] = records[end + w];
             records[end + w] = word;
           }
+          int index = indexes[row / wordCount];
+          indexes[row / wordCount] = indexes[end / wordCount];
+          indexes[end / wordCount] = index;
           end += wordCount;
         }
       }

@@ -130,12 +130,7 @@ public final class RegionRound {
       int[] newEnds = new int[partitions.length];
       if (task.lostSets() != null) {
         compute.runAll(
-            newEnds.length,
-            i ->
-                newEnds[i] =
-                    skipped[i]
-                        ? 0
-                        : GroupSplitter.moveNewRecordsFirst(partitions[i], task.layout()));
+            newEnds.length, i -> newEnds[i] = skipped[i] ? 0 : round.state.moveNewRecordsFirst(i));
       }
       round.tasks.submit(() -> round.queuePartitions(skipped, newEnds));
       round.tasks.await();

@@ -9,7 +9,7 @@ import dev.keymine.lattice.PackedSets;
  * @param finished by partition, whether the region is finished on its rows
  * @param workCount the rows that were split and the pairs that were compared
  * @param openRows the rows of the {@link OpenPairs} of partial records, two for each pair. A row is
- *     the index of its partition, followed by 32 bits of its index in that.
+ *     the index of its partition, followed by 32 bits of the index that it had in that.
  */
 public record RoundResult(
     PackedSets agreeSets,

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,9 @@ final class RoundState {
   /** By partition, the index of its first row in the round. */
   private final int[] partitionStarts;
 
+  /** By partition and record, its index before the new records were moved, if that is needed. */
+  private final int[] @Nullable [] givenIndexes;
+
   private final AtomicInteger witnessCount = new AtomicInteger();
   private final AtomicLong pendingPairCount = new AtomicLong();
   private final AtomicLong largeCopyRowCount = new AtomicLong();
@@ -101,6 +105,7 @@ final class RoundState {
     treeWorkCount = region.treeWorkCount;
     witnessRows = new Witnesses.Builder(comparator.setWordCount);
     digestFields = task.findDigestFields();
+    givenIndexes = new int[partitions.length][];
     partitionStarts = new int[partitions.length];
     for (int i = 1; i < partitions.length; i++) {
       // The gap keeps the starts of empty partitions distinct.
@@ -175,6 +180,13 @@ final class RoundState {
     }
   }
 
+  /** See {@link GroupSplitter#moveNewRecordsFirst}. It must precede the search. */
+  int moveNewRecordsFirst(int partition) {
+    int[] indexes = IntStream.range(0, countRows(partition)).toArray();
+    givenIndexes[partition] = listsPairs ? indexes : null;
+    return GroupSplitter.moveNewRecordsFirst(partitions[partition], task.layout(), indexes);
+  }
+
   /** Ends the round without a finished partition. */
   void cancelRound() {
     overflowed = true;
@@ -182,7 +194,13 @@ final class RoundState {
 
   /** May be called only once. */
   synchronized long[] takeOpenRows() {
-    return openRows.build().toArray();
+    return openRows
+        .build()
+        .map(row -> {
+          int[] indexes = givenIndexes[(int) (row >>> 32)];
+          return indexes == null ? row : (row & -1L << 32) | indexes[(int) row];
+        })
+        .toArray();
   }
 
   boolean isWitnessBudgetSpent() {

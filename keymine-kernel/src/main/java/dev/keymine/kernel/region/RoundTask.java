@@ -77,9 +77,10 @@ public record RoundTask(
             .retainBelow(0)
             .with(
                 Arrays.stream(partialLayout.columnIndexes())
+                    .filter(columnIndex -> columnIndex != RecordLayout.NEW_ROW_COLUMN)
                     .map(columnIndex -> bits[layout.findField(columnIndex)])
                     .toArray());
-    if (lostSets != null || !findOmittableColumns().containsAll(sentColumns.minus(selected))) {
+    if (!findOmittableColumns().containsAll(sentColumns.minus(selected))) {
       throw new IllegalArgumentException(
           "The region %s needs more than the columns %s".formatted(region, selected));
     }
@@ -98,7 +99,7 @@ public record RoundTask(
         UNLIMITED_PLANNING_WORK,
         limits,
         null,
-        null);
+        lostSets);
   }
 
   /** Returns the task for the region's path alone, which needs no planning of branches. */

@@ -1,11 +1,11 @@
 package dev.keymine.engine.shuffle.worker;
 
-import java.util.function.UnaryOperator;
 import dev.keymine.common.Compute;
 import dev.keymine.common.Hashes;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 
 /**
  * Removes repeated records from partitions, without losing any agree set. Rows that each occur k
@@ -50,7 +50,9 @@ final class DuplicateRecordFilter {
     if (filter.filterPilot(compute, UnaryOperator.identity())) {
       compute.runAll(
           filter.indexes.length - filter.pilotCount,
-          i -> filter.filterPartition(filter.indexes[filter.pilotCount + i], UnaryOperator.identity()));
+          i ->
+              filter.filterPartition(
+                  filter.indexes[filter.pilotCount + i], UnaryOperator.identity()));
     }
   }
 

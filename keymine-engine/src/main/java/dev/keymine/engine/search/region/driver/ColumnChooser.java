@@ -1,16 +1,17 @@
 package dev.keymine.engine.search.region.driver;
 
-import dev.keymine.engine.search.state.RegionTask;
-import dev.keymine.engine.shuffle.driver.RowSample;
-import dev.keymine.engine.search.state.SearchState;
-import java.util.Objects;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
+import dev.keymine.engine.search.state.RegionTask;
+import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.state.StreamFactory;
 import dev.keymine.engine.shuffle.driver.LoadedTask;
+import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.lattice.ColumnSet;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ final class ColumnChooser {
   private static final int TABLE_RATE_WEIGHT = 32;
 
   private final ClusterSession session;
-  private final StreamFactory streams;
+  private final Function<ColumnSet, RecordLayout> createLayout;
   private final ColumnSet wideColumns;
 
   /** The counter of the region's bytes. */
@@ -54,18 +55,15 @@ final class ColumnChooser {
       SearchState state,
       StreamFactory streams,
       RowSample sample,
-      RegionTask task) {
+      RegionTask task,
+      Function<ColumnSet, RecordLayout> createLayout) {
     this.session = session;
-    this.streams = streams;
+    this.createLayout = createLayout;
     wideColumns = streams.getWideColumns(task.route());
     bytesCounter = task.isWithinCell() ? "heavy_value_bytes" : "light_value_bytes";
 
-    // The kernel reorders the records of a next night, which then could not be fetched.
     ColumnSet omitted =
-        state.pairScope != null
-            ? state.space.getEmptySet()
-            : task.region()
-                .findDifferingColumns(wideColumns.minus(task.route()), state.space.closures());
+        task.region().findDifferingColumns(wideColumns.minus(task.route()), state.space.closures());
 
     if (!omitted.isEmpty() && !session.config.forcesPartialRecords()) {
       RowSample rows = sample.selectRows(task.scope(), MAX_SAMPLE_ROW_COUNT);
@@ -88,11 +86,11 @@ final class ColumnChooser {
       return null;
     }
 
-    RecordLayout layout = streams.createLayout(wideColumns.minus(omittedColumns));
+    RecordLayout layout = createLayout.apply(wideColumns.minus(omittedColumns));
     return session.config.forcesPartialRecords()
             || (findsFewSets
                 && layout.getByteCount()
-                    <= MAX_PARTIAL_SHARE * streams.createLayout(wideColumns).getByteCount())
+                    <= MAX_PARTIAL_SHARE * createLayout.apply(wideColumns).getByteCount())
         ? layout
         : null;
   }

@@ -312,7 +312,8 @@ final class RegionTaskShuffler {
             streams.getWideColumns(task.route()),
             plan.reducerCount(),
             RoundTask.UNLIMITED_PLANNING_WORK);
-    ColumnChooser chooser = new ColumnChooser(session, state, streams, sample, task);
+    ColumnChooser chooser =
+        new ColumnChooser(session, state, streams, sample, task, this::createLayout);
 
     try (RegionRounds rounds = new RegionRounds(session, state, collector, task, input)) {
       shuffler.shuffleRows(

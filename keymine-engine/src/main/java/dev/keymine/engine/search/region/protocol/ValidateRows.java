@@ -46,5 +46,8 @@ public record ValidateRows(
    * @param neededColumns those that the records of later tasks should have, or null for all
    */
   public record Fetch(
-      long sizeBytes, boolean completed, long foreignPairCount, @Nullable ColumnSet neededColumns) {}
+      long sizeBytes,
+      boolean completed,
+      long foreignPairCount,
+      @Nullable ColumnSet neededColumns) {}
 }
