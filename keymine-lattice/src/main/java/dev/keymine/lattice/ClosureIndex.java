@@ -1,6 +1,7 @@
 package dev.keymine.lattice;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
@@ -14,23 +15,35 @@ public final class ClosureIndex {
   private final List<Item> items = new ArrayList<>();
 
   /** The key bit is in no LHS, and stands for the empty one. */
-  private final List<List<Integer>> itemIndexesByBit = new ArrayList<>();
+  private final int[][] itemIndexesByBit;
+
+  private final int[] itemCountsByBit;
+
+  /** The words of each item's LHS, an item after another. */
+  private long[] lhsWords = new long[0];
 
   private long visitCount;
 
   /** Copies {@code initialItems}. A key determines all of {@code universe}. */
   public ClosureIndex(ColumnSet universe, List<Item> initialItems) {
     this.universe = universe;
-    for (int bit = 0; bit < universe.words().length * Long.SIZE; bit++) {
-      itemIndexesByBit.add(new ArrayList<>());
-    }
+    itemCountsByBit = new int[universe.words().length * Long.SIZE];
+    itemIndexesByBit = new int[itemCountsByBit.length][0];
     initialItems.forEach(this::addItem);
   }
 
   public void addItem(Item item) {
     for (int bit : item.lhs().isEmpty() ? new int[] {ItemBlock.KEY_BIT} : item.lhs().toArray()) {
-      itemIndexesByBit.get(bit).add(items.size());
+      if (itemCountsByBit[bit] == itemIndexesByBit[bit].length) {
+        itemIndexesByBit[bit] = Arrays.copyOf(itemIndexesByBit[bit], 2 * itemCountsByBit[bit] + 4);
+      }
+      itemIndexesByBit[bit][itemCountsByBit[bit]++] = items.size();
     }
+    int wordCount = universe.words().length;
+    if (lhsWords.length == items.size() * wordCount) {
+      lhsWords = Arrays.copyOf(lhsWords, 2 * lhsWords.length + wordCount);
+    }
+    System.arraycopy(item.lhs().words(), 0, lhsWords, items.size() * wordCount, wordCount);
     items.add(item);
   }
 
@@ -56,22 +69,36 @@ public final class ClosureIndex {
     while (!newBits.isEmpty() && !closure.containsAll(target)) {
       long[] addedWords = new long[words.length];
       for (int bit : newBits.toArray()) {
-        for (int index : itemIndexesByBit.get(bit)) {
-          visitCount++;
-          Item item = items.get(index);
-          if (closure.containsAll(item.lhs())) {
-            if (item.isKey()) {
-              return universe;
-            }
-            for (int w = 0; w < words.length; w++) {
-              addedWords[w] |= item.rhs().words()[w] & ~words[w];
-              words[w] |= addedWords[w];
-            }
-          }
+        if (applyItems(bit, words, addedWords)) {
+          return universe;
         }
       }
       newBits = new ColumnSet(addedWords);
     }
     return closure;
+  }
+
+  /** Adds the RHS of each item of {@code bit} that applies. Returns true at the first such key. */
+  private boolean applyItems(int bit, long[] words, long[] addedWords) {
+    int[] indexes = itemIndexesByBit[bit];
+    for (int i = 0; i < itemCountsByBit[bit]; i++) {
+      visitCount++;
+      int offset = indexes[i] * words.length;
+      long missing = lhsWords[offset] & ~words[0];
+      for (int w = 1; w < words.length; w++) {
+        missing |= lhsWords[offset + w] & ~words[w];
+      }
+      if (missing == 0) {
+        Item item = items.get(indexes[i]);
+        if (item.isKey()) {
+          return true;
+        }
+        for (int w = 0; w < words.length; w++) {
+          addedWords[w] |= item.rhs().words()[w] & ~words[w];
+          words[w] |= addedWords[w];
+        }
+      }
+    }
+    return false;
   }
 }
