@@ -46,7 +46,7 @@ class RealRulesTest {
   @ValueSource(ints = {1, 8})
   void findsExactlyTheTrueRulesAndCountsThemOnAllRows(int workerCount) throws IOException {
     RandomTable table = createTable();
-    List<RealRule> rules = Objects.requireNonNull(profileTable(table, workerCount).rules()).rules();
+    List<RealRule> rules = Objects.requireNonNull(profileTable(table, workerCount, 3).rules()).rules();
 
     assertThat(rules)
         .map(RealRulesTest::formatRule)
@@ -70,7 +70,51 @@ class RealRulesTest {
         .satisfies(rule -> assertThat(rule.valueCountEstimate()).isBetween(55_000L, 65_000L));
   }
 
-  private ProfileResult profileTable(RandomTable table, int workerCount) throws IOException {
+  /** No row is unique in fewer than four columns, and each broken rule has a few bad rows. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void findsTheCompositeRulesOfAGrid(int seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<List<String>> rows = new ArrayList<>();
+    for (int row = 0; row < 90_000; row++) {
+      int phase = row % 3;
+      int slot = row / 3 % 6;
+      int meter = row / 18 % 100;
+      int day = row / 1800;
+      int tariff = drawValue(7, seed, meter);
+      boolean isBad = random.nextInt(200) == 0;
+      rows.add(
+          Stream.of(
+                  meter,
+                  day,
+                  slot,
+                  phase,
+                  tariff,
+                  isBad ? -1 : drawValue(900, seed, day, slot),
+                  isBad ? -1 : drawValue(400, seed, tariff, slot, phase),
+                  random.nextInt(40),
+                  random.nextInt(25) == 0,
+                  random.nextInt(25) == 0)
+              .map(Object::toString)
+              .toList());
+    }
+    rows.addAll(List.copyOf(rows.subList(0, 40)));
+    RandomTable table = new RandomTable(10, rows);
+    List<RealRule> rules =
+        Objects.requireNonNull(profileTable(table, 2, 4).rules()).rules();
+
+    assertThat(rules)
+        .map(rule -> Arrays.toString(rule.lhs()) + (rule.isKey() ? "" : ">" + rule.rhs()))
+        .containsExactlyInAnyOrder("[0, 1, 2, 3]", "[0]>4", "[1, 2]>5", "[2, 3, 4]>6");
+    RuleAssertions.assertExactCounts(rules, table);
+  }
+
+  private static int drawValue(int valueCount, int... arguments) {
+    return new SplittableRandom(Arrays.stream(arguments).asLongStream().reduce(1, (a, b) -> 1009 * a + b))
+        .nextInt(valueCount);
+  }
+
+  private ProfileResult profileTable(RandomTable table, int workerCount, int maxLhs) throws IOException {
     try (FaultyCluster cluster =
         new FaultyCluster(root, workerCount, FaultyCluster.Resources.DEFAULT)) {
       cluster.writeShards(table, 1);
@@ -81,7 +125,7 @@ class RealRulesTest {
               FaultyCluster.createTag("job", 1),
               snapshot,
               0,
-              3,
+              maxLhs,
               SearchConfig.DEFAULT)
           .result();
     }

@@ -72,18 +72,50 @@ final class CompositeSearch {
       return;
     }
     CompositeScreen screen = new CompositeScreen(judge, singles, rows, rules, compute);
-    for (int level = 2; level <= getLastLevel(maxLhsSize); level++) {
-      boolean isDependencyLevel = level <= RealRules.MAX_LEVEL;
-      List<Candidate> candidates = screen.screenLevel(level, rows, rules, !keysOnly);
-      if (candidates == null) {
-        truncated |= isDependencyLevel;
-        break;
-      }
+    int level = 2;
+    while (level <= Math.min(maxLhsSize, RealRules.MAX_LEVEL) && addLevel(screen, level, keysOnly)) {
+      searchedLevel = level++;
+    }
+    truncated |= searchedLevel < Math.min(maxLhsSize, RealRules.MAX_LEVEL);
+    removeExplainedRules();
+    if (searchedLevel == RealRules.MAX_LEVEL) {
+      addLongKeys(screen, Math.min(maxLhsSize, MAX_KEY_SIZE));
+    }
+  }
+
+  /** Returns false if the level has too many left-hand sides. */
+  private boolean addLevel(CompositeScreen screen, int level, boolean keysOnly) {
+    List<Candidate> candidates = screen.screenLevel(level, rows, rules, !keysOnly);
+    if (candidates != null) {
       addKeys(selectCandidates(candidates, true));
       addDependencies(selectCandidates(candidates, false));
-      searchedLevel = Math.min(level, RealRules.MAX_LEVEL);
     }
-    removeExplainedRules();
+    return candidates != null;
+  }
+
+  /**
+   * Searches longer keys while no key is known. A price whose inputs are part of a key can stand in
+   * for them if few prices are equal, so a key with a computed column gives way to a longer one.
+   */
+  private void addLongKeys(CompositeScreen screen, int maxSize) {
+    List<Proposal> keys = rules.proposals.stream().filter(Proposal::isKey).toList();
+    if (!keys.stream().allMatch(this::hasComputedColumn)) {
+      return;
+    }
+    rules.proposals.removeAll(keys);
+    int level = RealRules.MAX_LEVEL + 1;
+    while (level <= maxSize && rules.listKeys().isEmpty() && addLevel(screen, level, true)) {
+      level++;
+    }
+    if (rules.listKeys().isEmpty()) {
+      rules.proposals.addAll(keys);
+    }
+  }
+
+  private boolean hasComputedColumn(Proposal key) {
+    return key.lhs().size() > 1
+        && rules.proposals.stream()
+            .anyMatch(rule -> !rule.isKey() && rule.lhs().size() > 1 && key.lhs().contains(rule.rhs()));
   }
 
   int getSearchedLevel() {
@@ -92,10 +124,6 @@ final class CompositeSearch {
 
   boolean isTruncated() {
     return truncated;
-  }
-
-  private int getLastLevel(int maxLhsSize) {
-    return Math.min(maxLhsSize, rules.listKeys().isEmpty() ? MAX_KEY_SIZE : RealRules.MAX_LEVEL);
   }
 
   private List<Candidate> selectCandidates(List<Candidate> candidates, boolean keys) {
