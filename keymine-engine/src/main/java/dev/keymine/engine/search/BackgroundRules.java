@@ -14,6 +14,7 @@ import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.lattice.RealRules;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ final class BackgroundRules {
   private final ClusterSession session;
   private final int[] columnIndexes;
   private final long sampleMemoryBytes;
-  private @Nullable Attempt attempt;
+  private volatile @Nullable Attempt attempt;
 
   /** A checkpoint reads it without waiting for the report of an interim result. */
   private volatile @Nullable RealRules rules;
@@ -38,24 +39,26 @@ final class BackgroundRules {
   /** The work on one encoding. */
   private final class Attempt {
     final boolean overlapsSearch;
-    final CompletableFuture<Boolean> sampled = new CompletableFuture<>();
+    final Semaphore endPermit = new Semaphore(0);
     final CompletableFuture<RuleDiscovery.Seed> seed = new CompletableFuture<>();
     final BackgroundTask<RealRules> task;
 
     Attempt(boolean overlapsSearch) {
       this.overlapsSearch = overlapsSearch;
-      task =
-          new BackgroundTask<>(
-              () -> session.statistics.measureTime("rule_microseconds", this::findRules));
+      GroupSample sample = overlapsSearch ? null : collectSample();
+      task = new BackgroundTask<>(() -> runAttempt(sample));
     }
 
-    private RealRules findRules() {
-      GroupSample sample;
+    private RealRules runAttempt(@Nullable GroupSample sample) {
       try {
-        sample = GroupSampler.collectSample(session, columnIndexes, sampleMemoryBytes);
+        return session.statistics.measureTime("rule_microseconds", () -> findRules(sample));
       } finally {
-        sampled.complete(true);
+        endPermit.release();
       }
+    }
+
+    private RealRules findRules(@Nullable GroupSample earlySample) {
+      GroupSample sample = earlySample == null ? collectSample() : earlySample;
       if (!overlapsSearch) {
         Futures.await(seed);
       }
@@ -84,9 +87,6 @@ final class BackgroundRules {
               shuffler.countConcurrentShuffles() > 1
                   && GroupSampler.computeMemoryBytes(session.rowCount, columnIndexes.length)
                       <= sampleMemoryBytes);
-      if (!attempt.overlapsSearch) {
-        Futures.await(attempt.sampled);
-      }
     }
   }
 
@@ -104,6 +104,14 @@ final class BackgroundRules {
   void awaitRules() {
     if (attempt != null) {
       var _ = ShuffleSlots.awaitResult(attempt.task::awaitResult);
+    }
+  }
+
+  /** As {@link #awaitRules}, for any thread, which does not learn of a failure. */
+  void awaitEnd() {
+    Attempt current = attempt;
+    if (current != null) {
+      Futures.runWithPermits(current.endPermit, 1, () -> {});
     }
   }
 
@@ -132,6 +140,10 @@ final class BackgroundRules {
                 outcome.unreachableShards(),
                 outcome.result().withRules(found),
                 session.statistics.getStatistics()));
+  }
+
+  private GroupSample collectSample() {
+    return GroupSampler.collectSample(session, columnIndexes, sampleMemoryBytes);
   }
 
   private synchronized void publishRules(RealRules found) {

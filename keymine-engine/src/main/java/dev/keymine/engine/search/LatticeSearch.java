@@ -386,6 +386,7 @@ final class LatticeSearch implements AutoCloseable {
 
   private void adoptInterimLevels(StoredLevels levels) {
     results = levels;
+    rules.awaitEnd();
     reportInterimResult();
   }
 

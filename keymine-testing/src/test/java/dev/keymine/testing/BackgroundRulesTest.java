@@ -1,0 +1,97 @@
+package dev.keymine.testing;
+
+import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobProgress;
+import dev.keymine.common.Futures;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.rule.protocol.SampleGroups;
+import dev.keymine.engine.search.DiscoveryJob;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.testing.FaultyCluster.Resources;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The search does not wait for the real rules, but its interim results get them. */
+@Timeout(120)
+@ChecksThreadLeaks
+class BackgroundRulesTest {
+  @TempDir Path root;
+
+  private final List<ProfileResult> interimResults = new CopyOnWriteArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsLateRulesToTheInterimResults(boolean overlapsBoundedPass) throws IOException {
+    RandomTable table = NearMissTable.create(new SplittableRandom(1), 17, "id-");
+    try (FaultyCluster cluster = new FaultyCluster(root, 2, Resources.DEFAULT)) {
+      cluster.writeShards(table, 1);
+      cluster.network.setInterceptor(message -> {
+        if (message.request() instanceof SampleGroups) {
+          FaultyCluster.waitUntil("level 1 is reported", () -> !interimResults.isEmpty());
+          Futures.sleep(Duration.ofSeconds(2));
+        }
+        return cluster.network.deliverMessage(message);
+      });
+      SearchConfig config =
+          SearchConfig.builder()
+              .setShuffleMode(SearchConfig.ShuffleMode.WIDE)
+              .setShortJobWorkPerThread(1)
+              .setOverlapsBoundedPass(overlapsBoundedPass)
+              .build();
+      ProfileResult result = runJob(cluster, config);
+
+      assertThat(EngineScenario.listItems(result))
+          .isEqualTo(NearMissTable.listExpectedItems(table));
+      assertThat(result.rules()).isNotNull();
+      assertThat(interimResults.subList(0, 2)).map(ProfileResult::checkedLevel).containsOnly(1);
+      assertThat(interimResults.getFirst().rules()).isNull();
+      assertThat(interimResults.subList(1, interimResults.size()))
+          .allSatisfy(interim -> assertThat(interim.rules()).isSameAs(result.rules()));
+      // The main pass may end before a bounded pass that runs beside it.
+      assertThat(interimResults.getLast().checkedLevel())
+          .isGreaterThanOrEqualTo(overlapsBoundedPass ? 1 : 4);
+    }
+  }
+
+  private ProfileResult runJob(FaultyCluster cluster, SearchConfig config) {
+    JobListener listener =
+        new JobListener() {
+          @Override
+          public List<WorkerCapacity> listLiveWorkers() {
+            return cluster.createListener().listLiveWorkers();
+          }
+
+          @Override
+          public void reportProgress(JobProgress progress) {}
+
+          @Override
+          public void reportInterimResult(JobOutcome outcome) {
+            interimResults.add(outcome.result());
+          }
+        };
+    JobSpecification specification =
+        new JobSpecification(
+            FaultyCluster.createTag("job", 1),
+            cluster.createSnapshot("table"),
+            JobOptions.DEFAULT,
+            0,
+            Resources.DEFAULT.driverMemoryBytes());
+    return DiscoveryJob.runJob(cluster.getContext(DRIVER_ID), specification, listener, config)
+        .result();
+  }
+}
