@@ -56,6 +56,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [result-diff](result-diff.md) | Comparing two results |
 | | [accidental-items](accidental-items.md) | Telling real items from accidental ones (*replaced* by the next) |
 | | [real-rules](real-rules.md) | Real rules of a dirty table, and the rows to blame |
+| | [cost-of-real-rules](cost-of-real-rules.md) | Finding them beside the search, and what else had slowed short jobs |
 | | [rule-jobs](rule-jobs.md) | Checks, listings and approximate search |
 | | [listings](listings.md) | Listings at any size, conditions, and the previous snapshot |
 | | [column-types](column-types.md) | Declared types in place of guessed notations |

@@ -55,7 +55,7 @@ User CPU seconds of `keymine profile --format canonical`, in single runs on four
 | `store_sales` | 13.2, 15.9 | 22.8, 21.1 | 18.4 | 15.7, 16.4 |
 | `periodic_snapshot` | 21.2 | 25.1 | Not run | 20.1, with the others after 10 s |
 
-`heavy_value` remains slower: its search takes 2 s, and the scoring loop waits for the compiler for one of them.
+`heavy_value` remains slower: its search takes 2 s, and the scoring loop waits for the compiler for one of them. [A later change](cost-of-real-rules.md#the-vector-loops) shortened that wait, and replaced the trigger.
 
 ## What did not help
 

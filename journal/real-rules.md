@@ -7,7 +7,7 @@ On generated order lines with typos, failed lookups and retried inserts, the con
 
 ## Decision
 
-The rules are found apart from the exact search, directly after level 1, and stored in the result file (version 3). Reports judge nothing: an item is real if the rules imply it.
+The rules are found apart from the exact search, [beside it](cost-of-real-rules.md), and stored in the result file (version 3). Reports judge nothing: an item is real if the rules imply it.
 
 **The sample.** 32,768 uniform rows of 4 billion have no two lines of one order. Sampling by a hash of the code would give whole groups, but codes differ between a cold run and the next night.
 So the first values of each selective column in the uniform sample are *anchors*. One scan counts their rows, which also estimates the distinct values without bias, and a second fetches up to
@@ -62,6 +62,19 @@ The first version was timed on tables that have rules and a small key. On the be
 | 2,048 accidental candidates a level went to the full test | `repeated_rows` | The strongest go first, and a large sample tests as few as 256. By their rate of violations, a limit would have dropped the broken real rules first |
 
 The scores on all labelled tables are unchanged. The screen now compares other pairs, and scms-shipments gained one doubtful rule of three columns.
+
+## Two more families
+
+Call records (sessions, a tariff by three columns, a product) and meter readings (a grid with a key of three or four columns, and no surrogate key) were written without a look at any result, at 200,000 rows.
+
+| Version | Seeds | Precision of dependencies | Recall |
+|---|---|---|---|
+| Unchanged | 1 to 4 of each | 0.959 | 1 |
+| Without the inverses of a lookup | 5 to 8 of each | 1 | 1 |
+
+All six wrong rules were like `(account, zone, rate) -> time_band`: few rates of one plan and zone happen to be equal, so the rate nearly determines the last input. Only inverses with exactly the formula's columns had been dropped.
+
+The same chance made `(meter, day, fee)` a key in a later test, with a fee by tariff, slot and phase. That key then ended the search before `(meter, day, slot, phase)`. A key with a computed column now gives way to a longer one.
 
 ## Not solved
 

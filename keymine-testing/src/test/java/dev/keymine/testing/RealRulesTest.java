@@ -46,7 +46,8 @@ class RealRulesTest {
   @ValueSource(ints = {1, 8})
   void findsExactlyTheTrueRulesAndCountsThemOnAllRows(int workerCount) throws IOException {
     RandomTable table = createTable();
-    List<RealRule> rules = Objects.requireNonNull(profileTable(table, workerCount, 3).rules()).rules();
+    List<RealRule> rules =
+        Objects.requireNonNull(profileTable(table, workerCount, 3).rules()).rules();
 
     assertThat(rules)
         .map(RealRulesTest::formatRule)
@@ -100,8 +101,7 @@ class RealRulesTest {
     }
     rows.addAll(List.copyOf(rows.subList(0, 40)));
     RandomTable table = new RandomTable(10, rows);
-    List<RealRule> rules =
-        Objects.requireNonNull(profileTable(table, 2, 4).rules()).rules();
+    List<RealRule> rules = Objects.requireNonNull(profileTable(table, 2, 4).rules()).rules();
 
     assertThat(rules)
         .map(rule -> Arrays.toString(rule.lhs()) + (rule.isKey() ? "" : ">" + rule.rhs()))
@@ -110,11 +110,13 @@ class RealRulesTest {
   }
 
   private static int drawValue(int valueCount, int... arguments) {
-    return new SplittableRandom(Arrays.stream(arguments).asLongStream().reduce(1, (a, b) -> 1009 * a + b))
+    return new SplittableRandom(
+            Arrays.stream(arguments).asLongStream().reduce(1, (a, b) -> 1009 * a + b))
         .nextInt(valueCount);
   }
 
-  private ProfileResult profileTable(RandomTable table, int workerCount, int maxLhs) throws IOException {
+  private ProfileResult profileTable(RandomTable table, int workerCount, int maxLhs)
+      throws IOException {
     try (FaultyCluster cluster =
         new FaultyCluster(root, workerCount, FaultyCluster.Resources.DEFAULT)) {
       cluster.writeShards(table, 1);

@@ -73,7 +73,8 @@ final class CompositeSearch {
     }
     CompositeScreen screen = new CompositeScreen(judge, singles, rows, rules, compute);
     int level = 2;
-    while (level <= Math.min(maxLhsSize, RealRules.MAX_LEVEL) && addLevel(screen, level, keysOnly)) {
+    while (level <= Math.min(maxLhsSize, RealRules.MAX_LEVEL)
+        && addLevel(screen, level, keysOnly)) {
       searchedLevel = level++;
     }
     truncated |= searchedLevel < Math.min(maxLhsSize, RealRules.MAX_LEVEL);
@@ -115,7 +116,8 @@ final class CompositeSearch {
   private boolean hasComputedColumn(Proposal key) {
     return key.lhs().size() > 1
         && rules.proposals.stream()
-            .anyMatch(rule -> !rule.isKey() && rule.lhs().size() > 1 && key.lhs().contains(rule.rhs()));
+            .anyMatch(
+                rule -> !rule.isKey() && rule.lhs().size() > 1 && key.lhs().contains(rule.rhs()));
   }
 
   int getSearchedLevel() {
