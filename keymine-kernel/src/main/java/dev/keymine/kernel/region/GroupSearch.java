@@ -105,7 +105,7 @@ final class GroupSearch {
     int size = group.getSize();
     return round.kernels.getKernel().prefersAlignedRecords()
         && (group.shift() == Long.SIZE
-            ? size <= round.budget.maxCopiedRowCount() || round.tryReserveLargeCopy(size)
+            ? round.tryReserveCopy(aligner.countExcessRows(size))
             : size <= round.budget.limits().chunkRowCount());
   }
 

@@ -43,11 +43,20 @@ final class RecordAligner {
     }
   }
 
+  /** Returns the rows by which a copy of {@code size} rows exceeds the memory that it can reuse. */
+  int countExcessRows(int size) {
+    return Math.max(0, size - Math.max(maxRowCount, getReusableRowCount()));
+  }
+
+  private int getReusableRowCount() {
+    return lastCopy != null && lastCopy.shared ? 0 : partitionRows.length;
+  }
+
   /** Copies the records of {@code group} over the previous copy, and returns the group there. */
   Group copyGroup(long[] partition, GroupStack stack, Group group) {
     int size = group.getSize();
     int wordCount = codeMasks.length;
-    if (size > partitionRows.length || (lastCopy != null && lastCopy.shared)) {
+    if (size > getReusableRowCount()) {
       int capacity = Math.max(size, Math.min(maxRowCount, size + size / 4));
       words = new long[capacity * wordCount + SearchKernel.BLOCK_WORD_COUNT];
       partitionRows = new int[capacity];

@@ -7,7 +7,7 @@ package dev.keymine.kernel.region;
  * @param maxWitnessCount the task's witness budget, or fewer if the threads' copies need that
  * @param maxSharedGroupSize the rows, of all groups together, of which every thread can hold a copy
  * @param maxCopiedRowCount the rows of which every thread can hold aligned records
- * @param largeCopyRowCount the rows of all larger groups together that may be copied as well
+ * @param largeCopyRowCount the rows by which all larger copies together may exceed that
  * @param maxScreenedSize the most rows of a screened group; 0 if the threads have no memory for
  *     screens
  * @param maxTableColumnCount the most columns of a {@link PatternTable}
@@ -165,7 +165,7 @@ record RoundBudget(
             : Math.clamp(
                 Math.min(rowCount, (shareBytes - rowBytes) / largeCopyRowBytes),
                 0,
-                MAX_COPIED_WORD_COUNT / alignedWordCount);
+                Math.max(0, MAX_COPIED_WORD_COUNT / alignedWordCount - maxCopiedRowCount));
     rowBytes += largeCopyRowBytes * largeCopyRowCount;
     long treeBytes = Math.min(poolBytes / TREE_DIVISOR, MAX_TREE_BYTES_PER_ROW * rowCount);
     long witnessBytes =

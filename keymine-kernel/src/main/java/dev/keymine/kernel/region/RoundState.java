@@ -226,9 +226,9 @@ final class RoundState {
   }
 
   /** Takes {@code rowCount} from {@link RoundBudget#largeCopyRowCount}, if as many are left. */
-  boolean tryReserveLargeCopy(int rowCount) {
+  boolean tryReserveCopy(int rowCount) {
     long limit = (long) budget.largeCopyRowCount() - rowCount;
-    return largeCopyRowCount.getAndUpdate(count -> count <= limit ? count + rowCount : count)
+    return rowCount == 0 || largeCopyRowCount.getAndUpdate(count -> count <= limit ? count + rowCount : count)
         <= limit;
   }
 
