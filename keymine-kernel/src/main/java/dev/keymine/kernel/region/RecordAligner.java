@@ -14,10 +14,14 @@ final class RecordAligner {
 
   private final RowComparator comparator;
   private final int maxRowCount;
+  private final int packedWordCount;
 
   // By word of a copied record: the bits that hold codes, and the packed offset of the first.
   private final long[] codeMasks;
   private final int[] sourceOffsets;
+
+  /** Keeps the compiler from removing {@link #loadRecords}. */
+  long loadedBits;
 
   private long[] words = {};
   private int[] partitionRows = {};
@@ -26,6 +30,7 @@ final class RecordAligner {
   RecordAligner(RecordLayout packed, RowComparator alignedComparator, int maxRowCount) {
     comparator = alignedComparator;
     this.maxRowCount = maxRowCount;
+    packedWordCount = packed.getWordCount();
     int[] offsets = comparator.layout.offsets();
     codeMasks = new long[comparator.recordWordCount];
     for (int field = 0; field < offsets.length - 1; field++) {
@@ -65,6 +70,7 @@ final class RecordAligner {
     System.arraycopy(rows, group.start(), partitionRows, 0, size);
     int newCount = group.newEnd() == 0 ? 0 : moveNewRowsFirst(size, group.newEnd());
     for (int start = 0; start < size; start += BATCH_SIZE) {
+      loadRecords(partition, start, Math.min(size, start + BATCH_SIZE));
       for (int w = 0; w < wordCount; w++) {
         copyWords(partition, start, Math.min(size, start + BATCH_SIZE), w);
       }
@@ -74,6 +80,19 @@ final class RecordAligner {
     }
     lastCopy = new RecordArray(words, comparator, partitionRows);
     return stack.startCopy(lastCopy, group, newCount * wordCount);
+  }
+
+  /** Reads each cache line of some records in a short loop, so that many misses overlap. */
+  private void loadRecords(long[] partition, int start, int end) {
+    int[] rows = partitionRows;
+    long union = 0;
+    for (int word = 0; word < packedWordCount; word += SearchKernel.BLOCK_WORD_COUNT) {
+      int lastWord = Math.min(word + SearchKernel.BLOCK_WORD_COUNT, packedWordCount) - 1;
+      for (int i = start; i < end; i++) {
+        union |= partition[rows[i] + word] | partition[rows[i] + lastWord];
+      }
+    }
+    loadedBits |= union;
   }
 
   private void copyWords(long[] partition, int start, int end, int word) {
