@@ -51,6 +51,18 @@ Three replayed pivots of seed 73019, with its final cover:
 - **Weaker rules**, whose pairs differ only 2 to 7 times less often than any, gave another 1.26 times with the earlier screens. Their regions would have nearly all rows. Not built.
 - On five pivots of seed 73025, whose columns are independent, rules changed nothing, and proxies saved 11%.
 
+## Tables with few pivots
+
+The regions made `inventory_wide` slower than release 0.4.0. Millions of operations and CPU seconds up to the enumeration, on one core, in single runs:
+
+| Table | Pivots | Regions | Their operations | All operations, with and without them | CPU seconds, with and without |
+|---|---|---|---|---|---|
+| `inventory_wide` | 16 | 7 | 261 | 815; 683 | 38; 34 |
+| `tpch_wide` | 23 | 5 | 49 | 284; 342 | 32; 33 |
+
+The estimate in shuffles cannot tell these apart. The two largest regions of `inventory_wide` had 61% of the rows and 24% of the operations, and the regions that save most on seed 9103 are as large.
+The gain follows the depth of the pivots' trees, so a table with under 20 pivots now gets no region. That limit lies between the two tables, and rests on nothing else. Without regions, `inventory_wide` took 42 CPU seconds on four cores, and release 0.4.0 took 39.
+
 ## The bounded pass of a large table
 
 With the faster main pass, levels 2 to 4 of seed 9103 took as long as all other levels: 47 of 110 s, on 4 million rows and four workers of one thread. Three routes of about 10 bits had the largest stages.

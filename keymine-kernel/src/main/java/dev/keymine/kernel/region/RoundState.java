@@ -228,8 +228,9 @@ final class RoundState {
   /** Takes {@code rowCount} from {@link RoundBudget#largeCopyRowCount}, if as many are left. */
   boolean tryReserveCopy(int rowCount) {
     long limit = (long) budget.largeCopyRowCount() - rowCount;
-    return rowCount == 0 || largeCopyRowCount.getAndUpdate(count -> count <= limit ? count + rowCount : count)
-        <= limit;
+    return rowCount == 0
+        || largeCopyRowCount.getAndUpdate(count -> count <= limit ? count + rowCount : count)
+            <= limit;
   }
 
   void countPendingPairs(int count) {
