@@ -88,7 +88,7 @@ public final class FingerprintOperators {
     List<Chunk> chunks =
         shuffles.listChunks(request.tag(), request.encodingId(), request.shardIndexes());
     long rowCount = Chunk.countRows(chunks);
-    Compute compute = context.getCompute(request.tag());
+    Compute compute = context.getUrgentCompute(request.tag());
     Memory memory = context.getMemory(request.tag());
     KeptRecords kept = new KeptRecords(memory, context.disk());
     try {
@@ -170,7 +170,7 @@ public final class FingerprintOperators {
               slice.plan(),
               request.senders().size(),
               request.conflictLimit(),
-              context.getCompute(request.tag()),
+              context.getUrgentCompute(request.tag()),
               memory)
           .findConflicts(
               fetchedMemory, selections -> fetcher.fetchSlice(slice, selections, fetchedMemory));
