@@ -1,7 +1,7 @@
 package dev.keymine.engine.search;
 
+import dev.keymine.common.BackgroundTask;
 import dev.keymine.common.ErrorCode;
-import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.result.EnumerationOutput;
@@ -15,7 +15,10 @@ import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.NegativeCover;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +40,10 @@ final class BackgroundPass implements AutoCloseable {
   private final Shuffler shuffler;
   private final long memoryBytes;
   private final Consumer<StoredLevels> listener;
-  private @Nullable Thread thread;
+  private @Nullable BackgroundTask<Boolean> task;
+
+  /** The runs of a fork's cover whose sets the main cover has. Used by the task. */
+  private final Set<Long> mergedRunIds = new HashSet<>();
 
   /** Whether the pass has ended without its levels. */
   private volatile boolean failed;
@@ -63,7 +69,7 @@ final class BackgroundPass implements AutoCloseable {
 
   /** Returns false if a bounded pass must run alone, with all the memory. */
   boolean isUsable() {
-    return thread == null
+    return task == null
         ? session.config.overlapsBoundedPass()
             && shuffler.countConcurrentShuffles() > 1
             && state.canUnpackCover()
@@ -76,22 +82,19 @@ final class BackgroundPass implements AutoCloseable {
 
   /** Starts the search up to {@code level}, unless it has been started before. */
   void startPass(int level) {
-    if (thread == null) {
+    if (task == null) {
       session.statistics.addCount("bands", 1);
       SearchState fork = state.forkState(PairRegion.UNLIMITED, memoryBytes / MEMORY_DIVISOR);
-      thread = Thread.startVirtualThread(() -> runPass(fork, level));
+      task = new BackgroundTask<>(() -> runPass(fork, level));
     }
   }
 
   /** Waits until the interrupted pass has ended, and throws any failure that ends the job. */
   void stopPass() {
     stopping = true;
-    Thread running = thread;
-    if (running != null) {
-      running.interrupt();
-      Futures.joinUninterruptibly(running);
+    if (task != null) {
+      task.close();
     }
-    stopping = false;
     Throwable thrown = failure;
     failure = null;
     switch (thrown) {
@@ -106,9 +109,10 @@ final class BackgroundPass implements AutoCloseable {
     stopPass();
   }
 
-  private void runPass(SearchState rulesFork, int level) {
+  private boolean runPass(SearchState rulesFork, int level) {
     boolean finished = false;
     try {
+      var _ = takeNewRuns(rulesFork);
       Shuffler urgent = shuffler.createUrgentShuffler();
       decideNearRules(rulesFork, urgent);
       SearchState fork = rulesFork.forkState(level, memoryBytes / MEMORY_DIVISOR);
@@ -126,6 +130,7 @@ final class BackgroundPass implements AutoCloseable {
     } finally {
       failed = !finished;
     }
+    return finished;
   }
 
   /** The first pivots have small groups, whose search gains the least from the rules. */
@@ -142,9 +147,17 @@ final class BackgroundPass implements AutoCloseable {
   }
 
   private void mergeSets(SearchState fork) {
-    NegativeCover cover = fork.cover.copyCover();
-    cover.packList(session.compute);
-    state.addPackedSets(cover.getContents().getPackedSets(), /* compacted= */ false);
+    state.addPackedSets(
+        NegativeCover.concatenateRuns(state.universe.words().length, takeNewRuns(fork)),
+        /* compacted= */ false);
+  }
+
+  /** Returns all sets that {@code fork} has gained since the last call, and possibly others. */
+  private List<NegativeCover.Run> takeNewRuns(SearchState fork) {
+    fork.cover.packList(session.compute);
+    List<NegativeCover.Run> runs = new ArrayList<>(fork.cover.getContents().runs());
+    runs.removeIf(run -> !mergedRunIds.add(run.runId()));
+    return runs;
   }
 
   private void storeLevels(SearchState fork, int level) {

@@ -121,11 +121,10 @@ record SearchPlanner(
     if (work.main < boundedPassDelayWork) {
       return planMainPass(boundedPassDelayWork - work.main);
     }
-    String reason = "the table is large, so the low levels go first";
     // A pass with a level limit lists its candidates, and finishes no pivot meanwhile.
     return allowsBackgroundPass && targetLevel == PairRegion.UNLIMITED && level < columnCount
-        ? new Pass(targetLevel, Double.POSITIVE_INFINITY, level, reason)
-        : planBoundedPass(level, reason);
+        ? new Pass(targetLevel, Double.POSITIVE_INFINITY, level, "the table is large, so the low levels are also searched meanwhile")
+        : planBoundedPass(level, "the table is large, so the low levels go first");
   }
 
   private Pass planForSmallTable(int checkedLevel, Work work) {
