@@ -21,6 +21,7 @@ import dev.keymine.storage.spi.CsvDialect.Quote;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableOptions;
+import dev.keymine.testing.reference.Item;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -194,4 +195,12 @@ record EngineScenario(
         .as("distinct values of " + lhs + ": " + description)
         .isEqualTo(RandomTable.groupRows(table.rows(), lhs, result.nullsDistinct()).size());
   }
+
+  /** Returns the {@code items} of the reference up to {@code maxLevel}, as {@link #listItems} does. */
+    static List<String> listLevels(List<Item> items, int maxLevel) {
+      return items.stream()
+          .filter(item -> item.lhs().size() <= maxLevel)
+          .map(Item::toString)
+          .toList();
+    }
 }

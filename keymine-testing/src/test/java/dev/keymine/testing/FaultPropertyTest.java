@@ -351,12 +351,12 @@ class FaultPropertyTest {
       assertThat(EngineScenario.listItems(outcome.result()))
           .as(description)
           .isEqualTo(
-              listLevels(expected, options.maxLhs() < 0 ? Integer.MAX_VALUE : options.maxLhs()));
+              EngineScenario.listLevels(expected, options.maxLhs() < 0 ? Integer.MAX_VALUE : options.maxLhs()));
       for (JobOutcome interim : cluster.takeInterimOutcomes()) {
         int level = interim.result().checkedLevel();
         assertThat(EngineScenario.listItems(interim.result()))
             .as("the interim result with checkedLevel=%d of %s", level, description)
-            .isEqualTo(listLevels(expected, level));
+            .isEqualTo(EngineScenario.listLevels(expected, level));
       }
       for (LhsStatistics statistics : outcome.result().lhsStatistics()) {
         if (statistics.exact()) {
@@ -365,13 +365,6 @@ class FaultPropertyTest {
       }
       counterNames.addAll(outcome.statistics().counters().keySet());
       return outcome.statistics().counters();
-    }
-
-    private static List<String> listLevels(List<Item> items, int maxLevel) {
-      return items.stream()
-          .filter(item -> item.lhs().size() <= maxLevel)
-          .map(Item::toString)
-          .toList();
     }
 
     /** Starts a driver with the next epoch whenever the previous one is fenced. */

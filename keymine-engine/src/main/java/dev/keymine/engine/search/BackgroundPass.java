@@ -129,6 +129,7 @@ final class BackgroundPass implements AutoCloseable {
       failure = isStopped || code == ErrorCode.MEMORY_EXHAUSTED ? null : e;
     } finally {
       failed = !finished;
+      session.statistics.setCount(finished ? "background_passes" : "unfinished_background_passes", 1);
     }
     return finished;
   }
@@ -166,7 +167,6 @@ final class BackgroundPass implements AutoCloseable {
     StoredLevels levels =
         StoredLevels.enumerateItems(
             session, state.space, state.cover.copyCover(), new EnumerationOutput(session, level));
-    session.statistics.addCount("background_passes", 1);
     listener.accept(levels);
   }
 }
