@@ -6,6 +6,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.result.EnumerationOutput;
 import dev.keymine.engine.search.level.driver.LevelBoundedSearch;
+import dev.keymine.engine.search.level.driver.RoutePacer;
 import dev.keymine.engine.search.near.NearRuleSearch;
 import dev.keymine.engine.search.region.driver.RegionSearch;
 import dev.keymine.engine.search.state.ResultTooLargeException;
@@ -85,7 +86,8 @@ final class BackgroundPass implements AutoCloseable {
     if (task == null) {
       session.statistics.addCount("bands", 1);
       SearchState fork = state.forkState(PairRegion.UNLIMITED, memoryBytes / MEMORY_DIVISOR);
-      task = new BackgroundTask<>(() -> runPass(fork, level));
+      RoutePacer pacer = new RoutePacer(state, /* isPaced= */ true, level, session.rowCount);
+      task = new BackgroundTask<>(() -> runPass(fork, pacer, level));
     }
   }
 
@@ -109,14 +111,14 @@ final class BackgroundPass implements AutoCloseable {
     stopPass();
   }
 
-  private boolean runPass(SearchState rulesFork, int level) {
+  private boolean runPass(SearchState rulesFork, RoutePacer pacer, int level) {
     boolean finished = false;
     try {
       var _ = takeNewRuns(rulesFork);
       Shuffler urgent = shuffler.createUrgentShuffler();
       decideNearRules(rulesFork, urgent);
       SearchState fork = rulesFork.forkState(level, memoryBytes / MEMORY_DIVISOR);
-      if (new LevelBoundedSearch(session, fork, state, sample, urgent, level).searchLevels()) {
+      if (new LevelBoundedSearch(session, fork, pacer, sample, urgent, level).searchLevels()) {
         storeLevels(fork, level);
         finished = true;
       }

@@ -11,6 +11,7 @@ import dev.keymine.engine.search.cost.CostModel;
 import dev.keymine.engine.search.fingerprint.driver.BasisSearch;
 import dev.keymine.engine.search.fingerprint.driver.FingerprintValidator;
 import dev.keymine.engine.search.level.driver.LevelBoundedSearch;
+import dev.keymine.engine.search.level.driver.RoutePacer;
 import dev.keymine.engine.search.near.NearRuleSearch;
 import dev.keymine.engine.search.ranking.LhsRanker;
 import dev.keymine.engine.search.region.driver.RegionSearch;
@@ -460,15 +461,9 @@ final class LatticeSearch implements AutoCloseable {
 
   /** Returns whether a list of candidates has finished the levels up to {@code level}. */
   private boolean searchCandidates(int level) {
+    SearchState searchState = Objects.requireNonNull(state);
     return level != PairRegion.UNLIMITED
-        && new LevelBoundedSearch(
-                session,
-                Objects.requireNonNull(state),
-                /* mainState= */ null,
-                Objects.requireNonNull(lastSample),
-                shuffler,
-                level)
-            .searchLevels();
+        && new LevelBoundedSearch(session, searchState, new RoutePacer(searchState, /* isPaced= */ false, level, session.rowCount), Objects.requireNonNull(lastSample), shuffler, level).searchLevels();
   }
 
   private void reportProgress(PassProgress progress) {

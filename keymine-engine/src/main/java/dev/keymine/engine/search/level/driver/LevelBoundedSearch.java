@@ -52,15 +52,12 @@ public final class LevelBoundedSearch {
   private @Nullable List<Item> candidates;
 
   /**
-   * Creates a search that extends {@code state}.
-   *
-   * @param mainState that of a main pass that runs meanwhile, of which {@code state} is a fork. The
-   *     levels are then complete only in the union of both covers.
+   * Creates a search that extends {@code state}. If that is a fork of the state of {@code pacer}, the levels are complete only in the union of both covers.
    */
   public LevelBoundedSearch(
       ClusterSession session,
       SearchState state,
-      @Nullable SearchState mainState,
+      RoutePacer pacer,
       RowSample sample,
       Shuffler shuffler,
       int level) {
@@ -72,7 +69,7 @@ public final class LevelBoundedSearch {
     StreamFactory streams = new StreamFactory(session, session.table, state.space);
     FingerprintValidator validator =
         new FingerprintValidator(session, state, sample, shuffler, streams);
-    pacer = new RoutePacer(state, mainState, level, session.rowCount);
+    this.pacer = pacer;
     agreeSets = new AgreeSetBuffer(state);
     narrow = new NarrowRoutes(session, state, validator);
     rules = new NearRuleFinder(session, session.table, session.stages, state, validator);
@@ -159,7 +156,7 @@ public final class LevelBoundedSearch {
     double fittingShare = shuffler.getWaveCapacityBytes() / tableBytes;
     // Beside a main pass, most candidates are left to its pivots.
     boolean hasAllRows =
-        !pacer.isPaced()
+        !pacer.isPaced
             && fittingShare >= 1
             && shuffler.chooseReducerCount(rowCount, tableBytes) == 1;
 
@@ -221,12 +218,8 @@ public final class LevelBoundedSearch {
 
   /** Returns a step for each route of {@code whole} that narrow checks do not replace. */
   private List<Runnable> planSteps(Route whole, boolean relaxes, RouteProgress progress) {
-    List<Route> routes = new ArrayList<>(planner.splitRoute(whole));
-    if (pacer.isPaced()) {
-      routes.sort(Comparator.comparingInt(route -> route.columns().findHighestBit()));
-    }
-    List<Runnable> steps = new ArrayList<>();
-    for (Route route : routes) {
+    List<Route> routes = new ArrayList<>();
+    for (Route route : planner.splitRoute(whole)) {
       // Senders merge the rows of a narrow check, so it alone copes with a heavy LHS.
       boolean spreads = !route.columns().equals(whole.columns());
       if (narrow.replaceRoute(
@@ -234,14 +227,24 @@ public final class LevelBoundedSearch {
         progress.addUndecided(route.candidates());
       } else {
         progress.addRoute(route);
-        steps.add(() -> decideRoute(route, relaxes, spreads, progress));
+        routes.add(route);
       }
+    }
+    if (pacer.isPaced) {
+      routes.sort(Comparator.comparingInt(route -> route.columns().findHighestBit()));
+    }
+    List<Runnable> steps = new ArrayList<>();
+    for (int i = 0; i < routes.size(); i++) {
+      List<Route> rest = routes.subList(i, routes.size());
+      boolean spreads = !routes.get(i).columns().equals(whole.columns());
+      steps.add(() -> decideFirstRoute(rest, relaxes, spreads, progress));
     }
     return steps;
   }
 
-  private void decideRoute(Route route, boolean relaxes, boolean spreads, RouteProgress progress) {
-    Route open = pacer.awaitTurn(route);
+  private void decideFirstRoute(List<Route> routes, boolean relaxes, boolean spreads, RouteProgress progress) {
+    Route route = routes.getFirst();
+    Route open = pacer.awaitTurn(routes);
     if (open.candidates().isEmpty()) {
       session.statistics.addCount("skipped_routes", 1);
       progress.removeRoute(route);

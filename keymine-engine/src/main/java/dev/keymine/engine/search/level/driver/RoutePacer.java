@@ -2,48 +2,60 @@ package dev.keymine.engine.search.level.driver;
 
 import dev.keymine.common.Futures;
 import dev.keymine.engine.search.region.driver.RegionSearch;
+import dev.keymine.engine.search.state.OpenPivots;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Semaphore;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the candidates between the routes of a bounded pass and the pivots of the main pass. The
- * pivots start with the most selective column, and the routes with the least selective one, whose
- * records are the narrowest. The routes keep to a share of the pivots' work until the two meet.
- * Thread-safe.
+ * pivots start with the most selective column, and the routes with the least selective one. A route
+ * adds to the job's work and a pivot does not, so a route starts only while the remaining routes
+ * would finish the levels much sooner than the pivots (journal/background-pass.md). Thread-safe.
  */
-final class RoutePacer {
-  /** The work of the bounded pass for each unit of the main pass (journal/background-pass.md). */
-  private static final double WORK_SHARE = 0.5;
+public final class RoutePacer {
+  /** Routes had 86 to 106 on tables of 4 million to 4 billion rows, with their shuffles. */
+  private static final double ROUTE_WORK_PER_ROW = 96;
 
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  /** The routes must take this many times less work than the pivots that they precede. */
+  private static final double MIN_GAIN = 1.5;
 
-  private final SearchState state;
+  /** The first tasks of a pivot meet a weak cover, and so count as at least this much of it. */
+  private static final double MIN_MEASURED_PIVOT_COUNT = 0.5;
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
   private final SearchState mainState;
-  private final boolean isPaced;
   private final int level;
-  private final double shuffleWork;
+  private final double rowCount;
+  private final long initialWork;
+  private final double initialOpenCount;
 
-  /** Held by the route whose turn is next. It guards {@link #startedRouteCount}. */
+  /** Whether the main pass runs meanwhile. */
+  final boolean isPaced;
+
+  /** Held by the route whose turn is next. It guards the following fields. */
   private final Semaphore turnPermit = new Semaphore(1, /* fair= */ true);
 
-  private int startedRouteCount;
+  /** The open columns at the last poll, and the main pass's work when they last changed. */
+  private ColumnSet polledColumns;
 
-  /** {@code mainState} is that of a main pass that runs meanwhile, if there is one. */
-  RoutePacer(SearchState state, @Nullable SearchState mainState, int level, long rowCount) {
-    this.state = state;
-    this.mainState = mainState == null ? state : mainState;
+  private long lastPivotWork;
+
+  /** If {@code isPaced}, the main pass on {@code mainState} must be about to start. */
+  public RoutePacer(SearchState mainState, boolean isPaced, int level, long rowCount) {
+    this.mainState = mainState;
+    this.isPaced = isPaced;
     this.level = level;
-    isPaced = mainState != null;
-    shuffleWork = (double) RegionSearch.WORK_PER_SHUFFLED_ROW * rowCount;
-  }
-
-  boolean isPaced() {
-    return isPaced;
+    this.rowCount = (double) rowCount;
+    initialWork = mainState.getWork();
+    lastPivotWork = initialWork;
+    polledColumns = getOpenColumns();
+    initialOpenCount = countUnsearched(mainState.getOpenRegion(level).allowed());
   }
 
   /**
@@ -52,49 +64,84 @@ final class RoutePacer {
    */
   ColumnSet getOpenColumns() {
     ColumnSet finishedPivots = mainState.getOpenRegion(PairRegion.UNLIMITED).excluded();
-    return state
+    List<ColumnSet> closures = mainState.space.closures();
+    return mainState
         .space
         .getEmptySet()
         .with(
             Arrays.stream(mainState.getOpenRegion(level).allowed().toArray())
-                .filter(bit -> state.space.closures().get(bit).intersect(finishedPivots).isEmpty())
+                .filter(bit -> closures.get(bit).intersect(finishedPivots).isEmpty())
                 .toArray());
   }
 
-  /** Returns {@code route} without the candidates of finished pivots. */
-  Route retainOpen(Route route) {
-    ColumnSet columns = getOpenColumns();
-    return route.replaceCandidates(
-        route.candidates().stream().filter(item -> columns.containsAll(item.lhs())).toList());
-  }
-
   /**
-   * Waits until {@code route} may start, or has no open candidate, and returns its open part. A
-   * route of only some rows never waits.
+   * Waits until the first of {@code routes} may start, or has no open candidate, and returns its
+   * open part. A route of only some rows never waits.
+   *
+   * @param routes those that have not started, by ascending column
    */
-  Route awaitTurn(Route route) {
-    if (!isPaced || !route.scope().isEmpty()) {
-      return retainOpen(route);
+  Route awaitTurn(List<Route> routes) {
+    if (!isPaced || !routes.getFirst().scope().isEmpty()) {
+      return retainOpen(routes.getFirst());
     }
     return Futures.callWithPermits(
         turnPermit,
         1,
         () -> {
-          Route open = retainOpen(route);
-          while (!open.candidates().isEmpty() && !hasBudget()) {
+          Route open = retainOpen(routes.getFirst());
+          while (!open.candidates().isEmpty() && !areRoutesFaster(routes)) {
             Futures.sleep(POLL_INTERVAL);
             open = retainOpen(open);
           }
-          startedRouteCount += open.candidates().isEmpty() ? 0 : 1;
           return open;
         });
   }
 
-  /**
-   * A route's shuffle is counted only after its trials, so the started routes bound the work too.
-   */
-  private boolean hasBudget() {
-    return Math.max((double) state.getWork(), startedRouteCount * shuffleWork)
-        <= WORK_SHARE * (double) mainState.getWork();
+  private Route retainOpen(Route route) {
+    ColumnSet columns = getOpenColumns();
+    return route.replaceCandidates(
+        route.candidates().stream().filter(item -> columns.containsAll(item.lhs())).toList());
+  }
+
+  private boolean areRoutesFaster(List<Route> routes) {
+    ColumnSet open = getOpenColumns();
+    long work = mainState.getWork();
+    if (!open.equals(polledColumns)) {
+      polledColumns = open;
+      lastPivotWork = work;
+    }
+    int lowestBit = Math.max(0, routes.getFirst().columns().findHighestBit());
+    double pivotCount = countUnsearched(open.minus(open.retainBelow(lowestBit)));
+    long routeCount = routes.stream().filter(route -> open.containsAll(route.columns())).count();
+    // A pivot that heavy values delay is expected to take as long again.
+    return pivotCount * estimatePivotWork() + (double) (work - lastPivotWork)
+        >= MIN_GAIN * ROUTE_WORK_PER_ROW * rowCount * (double) routeCount;
+  }
+
+  /** Returns the mean work of a pivot so far. A shuffle is counted at its start. */
+  private double estimatePivotWork() {
+    ColumnSet open = mainState.getOpenRegion(level).allowed();
+    ColumnSet unstarted = open;
+    for (OpenPivots.Pivot pivot : mainState.getOpenPivots().pivots()) {
+      unstarted = unstarted.minus(pivot.root().route());
+    }
+    double shuffleWork = RegionSearch.WORK_PER_SHUFFLED_ROW * rowCount;
+    double reducerWork =
+        (double) (mainState.getWork() - initialWork)
+            - shuffleWork * (initialOpenCount - unstarted.size());
+    return shuffleWork
+        + Math.max(0, reducerWork)
+            / Math.max(MIN_MEASURED_PIVOT_COUNT, initialOpenCount - countUnsearched(open));
+  }
+
+  /** Counts {@code columns}, and a started pivot by the share of its rows that are left. */
+  private double countUnsearched(ColumnSet columns) {
+    double count = columns.size();
+    for (OpenPivots.Pivot pivot : mainState.getOpenPivots().pivots()) {
+      if (columns.containsAll(pivot.root().route())) {
+        count -= Math.min(1, pivot.finishedRowCount() / rowCount);
+      }
+    }
+    return count;
   }
 }
