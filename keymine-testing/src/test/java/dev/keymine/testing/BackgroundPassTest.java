@@ -95,7 +95,11 @@ class BackgroundPassTest {
   private void checkJob(Duration timeout, SearchConfig searchConfig) throws IOException {
     JobOutcome outcome =
         cluster.runJob(
-            DRIVER_ID, FaultyCluster.createTag("job", 1), snapshot, timeout.toMillis(), searchConfig);
+            DRIVER_ID,
+            FaultyCluster.createTag("job", 1),
+            snapshot,
+            timeout.toMillis(),
+            searchConfig);
 
     List<Item> expected = ReferenceProfiler.profileTable(table.rows(), table.listColumns(), false);
     assertThat(EngineScenario.listItems(outcome.result()))

@@ -196,11 +196,13 @@ record EngineScenario(
         .isEqualTo(RandomTable.groupRows(table.rows(), lhs, result.nullsDistinct()).size());
   }
 
-  /** Returns the {@code items} of the reference up to {@code maxLevel}, as {@link #listItems} does. */
-    static List<String> listLevels(List<Item> items, int maxLevel) {
-      return items.stream()
-          .filter(item -> item.lhs().size() <= maxLevel)
-          .map(Item::toString)
-          .toList();
-    }
+  /**
+   * Returns the {@code items} of the reference up to {@code maxLevel}, as {@link #listItems} does.
+   */
+  static List<String> listLevels(List<Item> items, int maxLevel) {
+    return items.stream()
+        .filter(item -> item.lhs().size() <= maxLevel)
+        .map(Item::toString)
+        .toList();
+  }
 }

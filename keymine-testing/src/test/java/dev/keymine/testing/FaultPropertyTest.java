@@ -351,7 +351,8 @@ class FaultPropertyTest {
       assertThat(EngineScenario.listItems(outcome.result()))
           .as(description)
           .isEqualTo(
-              EngineScenario.listLevels(expected, options.maxLhs() < 0 ? Integer.MAX_VALUE : options.maxLhs()));
+              EngineScenario.listLevels(
+                  expected, options.maxLhs() < 0 ? Integer.MAX_VALUE : options.maxLhs()));
       for (JobOutcome interim : cluster.takeInterimOutcomes()) {
         int level = interim.result().checkedLevel();
         assertThat(EngineScenario.listItems(interim.result()))

@@ -16,6 +16,7 @@ import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.PackedSets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,12 +25,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nearly true rules and then the bounded pass of a large table, on a thread beside the main
- * pass. The pivots use the workers during their serial steps, and each finished pivot spares the
- * pass the candidates of that region.
+ * The nearly true rules and the bounded pass of a large table, on threads beside the main pass. The
+ * pivots use the workers during their serial steps, and each finished pivot spares the pass the
+ * candidates of that region.
  *
- * <p>It searches a fork of the state, whose cover stays small enough to list candidates from. The
- * main cover gets the fork's sets after each of the two. For one thread, except {@link #hasFailed}.
+ * <p>Each searches a fork of the state, whose cover stays small enough to list candidates from. The
+ * main cover gets a fork's sets at its end, and the routes wait for the rules. For one thread,
+ * except {@link #hasFailed}.
  */
 final class BackgroundPass implements AutoCloseable {
   /** The fork gets this fraction of the driver's memory, of which the first pivots need little. */
@@ -43,14 +45,26 @@ final class BackgroundPass implements AutoCloseable {
   private final Consumer<StoredLevels> listener;
   private @Nullable BackgroundTask<Boolean> task;
 
-  /** The runs of a fork's cover whose sets the main cover has. Used by the task. */
-  private final Set<Long> mergedRunIds = new HashSet<>();
+  /** The runs that the forks start with. The task sets them first. */
+  private final Set<Long> initialRunIds = new HashSet<>();
 
   /** Whether the pass has ended without its levels. */
   private volatile boolean failed;
 
   private volatile boolean stopping;
   private volatile @Nullable Throwable failure;
+
+  /** Nearly true rules, and the agree sets of their violations. */
+  private record DecidedRules(List<Item> items, PackedSets sets) {
+    /** Returns whether there are any. */
+    boolean addToState(SearchState target) {
+      if (!items.isEmpty()) {
+        target.addPackedSets(sets, /* compacted= */ false);
+        target.restoreDecided(items);
+      }
+      return !items.isEmpty();
+    }
+  }
 
   /** {@code listener} gets the finished levels, on the thread of the pass. */
   BackgroundPass(
@@ -114,13 +128,17 @@ final class BackgroundPass implements AutoCloseable {
   private boolean runPass(SearchState rulesFork, RoutePacer pacer, int level) {
     boolean finished = false;
     try {
-      var _ = takeNewRuns(rulesFork);
+      rulesFork.cover.packList(session.compute);
+      rulesFork.cover.getContents().runs().forEach(run -> initialRunIds.add(run.runId()));
       Shuffler urgent = shuffler.createUrgentShuffler();
-      decideNearRules(rulesFork, urgent);
       SearchState fork = rulesFork.forkState(level, memoryBytes / MEMORY_DIVISOR);
-      if (new LevelBoundedSearch(session, fork, pacer, sample, urgent, level).searchLevels()) {
-        storeLevels(fork, level);
-        finished = true;
+      LevelBoundedSearch search =
+          new LevelBoundedSearch(session, fork, pacer, sample, urgent, level);
+      try (var rules = new BackgroundTask<>(() -> decideNearRules(rulesFork, urgent))) {
+        if (search.searchLevels(() -> rules.awaitResult().addToState(fork))) {
+          storeLevels(fork, level);
+          finished = true;
+        }
       }
     } catch (ResultTooLargeException e) {
       session.log.logDetail(() -> "the background pass exceeds its memory");
@@ -131,40 +149,35 @@ final class BackgroundPass implements AutoCloseable {
       failure = isStopped || code == ErrorCode.MEMORY_EXHAUSTED ? null : e;
     } finally {
       failed = !finished;
-      session.statistics.setCount(finished ? "background_passes" : "unfinished_background_passes", 1);
+      session.statistics.setCount(
+          finished ? "background_passes" : "unfinished_background_passes", 1);
     }
     return finished;
   }
 
   /** The first pivots have small groups, whose search gains the least from the rules. */
-  private void decideNearRules(SearchState fork, Shuffler urgent) {
+  private DecidedRules decideNearRules(SearchState fork, Shuffler urgent) {
     int knownCount = fork.getDecidedItems().size();
     NearRuleSearch.decideRules(
         session, fork, sample, new RegionSearch(session, fork, sample, urgent));
-    List<Item> decided = fork.getDecidedItems().stream().skip(knownCount).toList();
-    if (!decided.isEmpty()) {
-      mergeSets(fork);
-      state.restoreDecided(decided);
-    }
-    session.log.logDetail(() -> "decided near_rules=" + decided.size());
+    DecidedRules rules =
+        new DecidedRules(
+            fork.getDecidedItems().stream().skip(knownCount).toList(), collectNewSets(fork));
+    var _ = rules.addToState(state);
+    session.log.logDetail(() -> "decided near_rules=" + rules.items().size());
+    return rules;
   }
 
-  private void mergeSets(SearchState fork) {
-    state.addPackedSets(
-        NegativeCover.concatenateRuns(state.universe.words().length, takeNewRuns(fork)),
-        /* compacted= */ false);
-  }
-
-  /** Returns all sets that {@code fork} has gained since the last call, and possibly others. */
-  private List<NegativeCover.Run> takeNewRuns(SearchState fork) {
+  /** Returns all sets that {@code fork} has gained since the start, and possibly others. */
+  private PackedSets collectNewSets(SearchState fork) {
     fork.cover.packList(session.compute);
     List<NegativeCover.Run> runs = new ArrayList<>(fork.cover.getContents().runs());
-    runs.removeIf(run -> !mergedRunIds.add(run.runId()));
-    return runs;
+    runs.removeIf(run -> initialRunIds.contains(run.runId()));
+    return NegativeCover.concatenateRuns(state.universe.words().length, runs);
   }
 
   private void storeLevels(SearchState fork, int level) {
-    mergeSets(fork);
+    state.addPackedSets(collectNewSets(fork), /* compacted= */ false);
     state.updateFinished(finished -> finished.addLevel(level));
     StoredLevels levels =
         StoredLevels.enumerateItems(

@@ -463,7 +463,14 @@ final class LatticeSearch implements AutoCloseable {
   private boolean searchCandidates(int level) {
     SearchState searchState = Objects.requireNonNull(state);
     return level != PairRegion.UNLIMITED
-        && new LevelBoundedSearch(session, searchState, new RoutePacer(searchState, /* isPaced= */ false, level, session.rowCount), Objects.requireNonNull(lastSample), shuffler, level).searchLevels();
+        && new LevelBoundedSearch(
+                session,
+                searchState,
+                new RoutePacer(searchState, /* isPaced= */ false, level, session.rowCount),
+                Objects.requireNonNull(lastSample),
+                shuffler,
+                level)
+            .searchLevels();
   }
 
   private void reportProgress(PassProgress progress) {

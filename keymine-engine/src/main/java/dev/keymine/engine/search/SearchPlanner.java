@@ -123,7 +123,11 @@ record SearchPlanner(
     }
     // A pass with a level limit lists its candidates, and finishes no pivot meanwhile.
     return allowsBackgroundPass && targetLevel == PairRegion.UNLIMITED && level < columnCount
-        ? new Pass(targetLevel, Double.POSITIVE_INFINITY, level, "the table is large, so the low levels are also searched meanwhile")
+        ? new Pass(
+            targetLevel,
+            Double.POSITIVE_INFINITY,
+            level,
+            "the table is large, so the low levels are also searched meanwhile")
         : planBoundedPass(level, "the table is large, so the low levels go first");
   }
 

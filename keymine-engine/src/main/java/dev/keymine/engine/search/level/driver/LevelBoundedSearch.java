@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,8 @@ public final class LevelBoundedSearch {
   private @Nullable List<Item> candidates;
 
   /**
-   * Creates a search that extends {@code state}. If that is a fork of the state of {@code pacer}, the levels are complete only in the union of both covers.
+   * Creates a search that extends {@code state}. If that is a fork of the state of {@code pacer},
+   * the levels are complete only in the union of both covers.
    */
   public LevelBoundedSearch(
       ClusterSession session,
@@ -89,6 +91,14 @@ public final class LevelBoundedSearch {
    * list.
    */
   public boolean searchLevels() {
+    return searchLevels(() -> false);
+  }
+
+  /**
+   * As {@link #searchLevels()}. {@code addDecisions} runs once before all rows are sent, and
+   * returns whether it has changed the state.
+   */
+  public boolean searchLevels(BooleanSupplier addDecisions) {
     OpenCandidates saved = state.openCandidates;
     if (saved.level() == level) {
       lister.setUndecided(saved.items());
@@ -106,6 +116,9 @@ public final class LevelBoundedSearch {
         listCandidates();
         decideNearRules();
       }
+    }
+    if (addDecisions.getAsBoolean() && hasCandidates()) {
+      listCandidates();
     }
     for (boolean first = true; hasCandidates(); first = false) {
       lister.setUndecided(decideCandidates(first));
@@ -242,7 +255,8 @@ public final class LevelBoundedSearch {
     return steps;
   }
 
-  private void decideFirstRoute(List<Route> routes, boolean relaxes, boolean spreads, RouteProgress progress) {
+  private void decideFirstRoute(
+      List<Route> routes, boolean relaxes, boolean spreads, RouteProgress progress) {
     Route route = routes.getFirst();
     Route open = pacer.awaitTurn(routes);
     if (open.candidates().isEmpty()) {

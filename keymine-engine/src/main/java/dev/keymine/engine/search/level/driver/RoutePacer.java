@@ -15,14 +15,11 @@ import java.util.concurrent.Semaphore;
  * Divides the candidates between the routes of a bounded pass and the pivots of the main pass. The
  * pivots start with the most selective column, and the routes with the least selective one. A route
  * adds to the job's work and a pivot does not, so a route starts only while the remaining routes
- * would finish the levels much sooner than the pivots (journal/background-pass.md). Thread-safe.
+ * would finish the levels sooner than the pivots (journal/background-pass.md). Thread-safe.
  */
 public final class RoutePacer {
   /** Routes had 86 to 106 on tables of 4 million to 4 billion rows, with their shuffles. */
   private static final double ROUTE_WORK_PER_ROW = 96;
-
-  /** The routes must take this many times less work than the pivots that they precede. */
-  private static final double MIN_GAIN = 1.5;
 
   /** The first tasks of a pivot meet a weak cover, and so count as at least this much of it. */
   private static final double MIN_MEASURED_PIVOT_COUNT = 0.5;
@@ -115,7 +112,7 @@ public final class RoutePacer {
     long routeCount = routes.stream().filter(route -> open.containsAll(route.columns())).count();
     // A pivot that heavy values delay is expected to take as long again.
     return pivotCount * estimatePivotWork() + (double) (work - lastPivotWork)
-        >= MIN_GAIN * ROUTE_WORK_PER_ROW * rowCount * (double) routeCount;
+        >= ROUTE_WORK_PER_ROW * rowCount * (double) routeCount;
   }
 
   /** Returns the mean work of a pivot so far. A shuffle is counted at its start. */

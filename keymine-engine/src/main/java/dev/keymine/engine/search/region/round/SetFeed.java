@@ -102,10 +102,13 @@ final class SetFeed implements AutoCloseable {
     }
   }
 
-  /** Returns whether a new feed would have far fewer sets, since the cover drops redundant ones, or further decided rules. */
+  /**
+   * Returns whether a new feed would have far fewer sets, since the cover drops redundant ones, or
+   * further decided rules.
+   */
   boolean isOutgrown() {
     return addedSetCount.get()
-        > Math.max(initialSetCount, session.config.maxUnpackedSetCount() / MIN_GROWTH_DIVISOR)
+            > Math.max(initialSetCount, session.config.maxUnpackedSetCount() / MIN_GROWTH_DIVISOR)
         || !state.getImplications().equals(task.implications());
   }
 
