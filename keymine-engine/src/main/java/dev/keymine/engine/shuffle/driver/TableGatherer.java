@@ -28,6 +28,9 @@ final class TableGatherer {
   /** A link carries this in a third of a second. */
   private static final double MAX_WORKER_BYTES = 32 << 20;
 
+  /** Several gatherers pay for round trips anyway, so each preferably takes this much less. */
+  private static final int SPREAD_FACTOR = 3;
+
   /** Several gatherers must replace this many senders each. */
   private static final int MIN_SENDERS_PER_GATHERER = 3;
 
@@ -115,16 +118,23 @@ final class TableGatherer {
     for (int columnIndex : columnIndexes) {
       tableBytes += session.rowCount * (encoding.columns().get(columnIndex).codeBits() / 8.0);
     }
+    double memoryBytes =
+        (double)
+            Math.min(
+                session.workers.getMinMemoryBudget().getBytes(Use.GATHERED_SPLITS),
+                session.config.maxWaveBytes() / 8);
     double workerBytes =
-        Math.min(
-            Math.min(MAX_WORKER_BYTES, BYTES_PER_THREAD * session.workers.getMaxThreadCount()),
-            (double)
-                Math.min(
-                    session.workers.getMinMemoryBudget().getBytes(Use.GATHERED_SPLITS),
-                    session.config.maxWaveBytes() / 8));
+        Math.min(MAX_WORKER_BYTES, BYTES_PER_THREAD * session.workers.getMaxThreadCount());
+    double minCount = Math.ceil((tableBytes + 1) / Math.min(memoryBytes, workerBytes));
+    double preferredCount =
+        minCount == 1
+            ? 1
+            : Math.min(
+                Math.ceil(SPREAD_FACTOR * tableBytes / workerBytes),
+                Math.floorDiv(senderCount, MIN_SENDERS_PER_GATHERER));
     double count =
         Math.max(
-            Math.ceil((tableBytes + 1) / workerBytes),
+            Math.max(minCount, preferredCount),
             Math.min(reducerCount, Math.floor(tableBytes / reducerCount / MIN_SLICE_BYTES)));
     return count == 1 || count * MIN_SENDERS_PER_GATHERER <= senderCount ? (int) count : 0;
   }
