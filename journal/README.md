@@ -85,6 +85,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [memory-fairness](memory-fairness.md) | Sharing a worker's memory between users |
 | | [small-jobs](small-jobs.md) | Small jobs on a shared cluster |
 | | [many-workers](many-workers.md) | A thousand workers |
+| | [gathered-tables](gathered-tables.md) | Small tables on a large cluster, and the burst of a short job |
 | | [leader-overload](leader-overload.md) | Keeping the leader responsive under bursts |
 | Clients | [api-client](api-client.md) | The HTTP API and its client |
 | | [service](service.md) | Readers, sign-out, uploads, backups, certificates, a paused leader |

@@ -1,0 +1,100 @@
+# Small tables on a large cluster
+
+[Architecture](../docs/architecture.md#small-tables) has the rules. This follows [small-jobs](small-jobs.md) and [many-workers](many-workers.md).
+
+## Problem
+
+Beside the nightly job, 50 analysts' jobs had a p95 of 28.5 s on 32 machines and of 21.8 s on 200; the target is 10 s. On 1,000 worker processes, a job of 10 million rows took 507 s.
+
+The traces of the 200 machines, and a model with 32 workers in one process that counts the requests between them, showed what the jobs waited for:
+
+| Suspect | Finding |
+|---|---|
+| Queue slots | No. Every driver started within a second |
+| Memory of the nightly job | No refusal in the logs that we read |
+| Steps on all holders | Yes. Each took 0.2 to 0.5 s, and a comparison of fingerprints up to 1.5 s. A table of 50,000 rows spent 2 s in `seed`, since it was sampled on 200 holders before it moved to one |
+| Messages | Yes. A table of 332,000 rows, which was just under the limit of 12 MiB for that move, took 1,000 requests. One of 432,000 rows took 28,000 |
+| Compute threads | Yes. At weights of 4 against 32, a job on one worker had a ninth of it. The saved credit only lifted the limit of a sixth, and gave no precedence. The owner of a dictionary had 150 requests waiting for half a second |
+
+## Gathering
+
+| Option | Outcome |
+|---|---|
+| Raise the limit of the move to one worker | Rejected: 5 million rows take 56 CPU seconds, and it does nothing for 1,000 small workers |
+| A hash shuffle to several workers that keep their records | Rejected: it has a message for each pair of a holder and a gatherer, and the rows lose their positions, which the samples, the next night and the scopes need |
+| The copies of segments of a long job | Rejected: a file for each segment, of which 200 shards have 1,024 |
+| Copy whole splits into memory, under their own ids | Built. It takes one request for each holder, and precedes the sample. It replaced the move to one worker, and the pool of eight reducers for small tables |
+
+The model's requests, and the time in which at least one was on its way, in multiples of a delay of 30 ms. They are single runs, before the later changes below.
+
+| Analysts' table | Requests, before | After | Delays, before | After |
+|---|---|---|---|---|
+| 50,000 x 11 | 594 | 376 | 19 | 11 |
+| 432,000 x 28 | 28,036 | 2,636 | 197 | 40 |
+| 506,000 x 30 | 29,633 | 2,884 | 180 | 19 |
+| 978,000 x 24 | 42,143 | 3,699 | 212 | 268 |
+| 1.4 million x 11 | 8,604 | 788 | 57 | 14 |
+| 5 million x 26 | 111,917 | 13,301 | 407 | 460 |
+
+The delays did not fall where there were several gatherers: with few holders, a shuffle was cut into many small tasks, of three round trips each. Tasks now have at least 4 MiB, unless each reducer has only one.
+
+**Gathered splits were first charged to their job.** The enumeration reserves up to 80% of a pool, and was then refused 217 times on a pool of 31 MiB. They are now the last cache to be dropped.
+
+## The burst
+
+While the others have credit, a guaranteed account ranks as if it had used 1.25 s more for each thread. The credit is limited to 10 s a thread instead of 1 s, and expires, so that yesterday's job does not pay with today's time.
+Letting the others go first whenever they have credit is simpler, but one long job would then always spend it all, whatever its priority.
+
+Eight workers of 4 pinned cores on one idle machine, with a `natural` nightly job of 16 million rows. 15 of the analysts' tables and `skewed_columns.py` arrived after 25 s. These are single runs with equal checksums.
+The second build has the gathering, the burst and the real rules beside the search, which were not timed apart. Only the burst and the rules apply to the largest table, which 8 workers do not gather.
+
+| Build | Median | 752,000 rows | Skewed | 5 million rows | Nightly job |
+|---|---|---|---|---|---|
+| 72a864fa | 4.2 s | 19.5 s | 20.2 s | 38.2 s | 112.5 s |
+| fb10298a | 3.5 s | 4.4 s | 8.4 s | 11.6 s | 84.7 s |
+
+The first run's host was busier, so the nightly job's figures show only that it lost nothing visible.
+
+On 32 machines, 40bbd7b6 then had a p50 of 4.7 s and a p95 of 14.6 s. The three slowest tables had 1 to 5 million rows on 2 to 6 gatherers, whose tasks loaded as long as they ran.
+Tables that need several gatherers now get up to three times as many. That has not been measured on a cluster. Each job also spends 2 s in its encoding, on all holders.
+
+## More reducers were more work
+
+`skewed_columns.py` with 200,000 rows, in the model with 32 workers of one thread:
+
+| Variant | CPU time | Requests | Reported sets |
+|---|---|---|---|
+| One worker | 18 s | 0 | 7,700 |
+| `--reducers 32` | 229 s | 123,000 | 342,000 |
+| A reducer for each MiB of a region, and twice the cells at once | 144 s | 48,000 | 308,000 |
+| The same with a limit of heavy values that is three times as high | 146 s | 35,000 | 293,000 |
+| The third row without `--reducers`, and so gathered | 30 s | 3,400 | 42,000 |
+
+**We had blamed the cells.** Fewer cells gained nothing. The witnesses are searched among each holder's own rows, and the close pairs of this table lie in different shards, so the regions started on a poor cover.
+Gathering fixes that. `--reducers` still turns it off, since the tests need small tables on many holders.
+
+## A thousand workers
+
+The first measurement, with heaps of 36 MB, spent 65 s in `encode`, and was still in `seed` after 150 s. In a profile of the encoding, no method had over 4%: each of the 1,000 JVMs spends 1 to 2 CPU seconds on warming up for its 10,000 rows.
+After the encoding, the cost was messages. The model with 250 workers and 2.5 million planted rows:
+
+| Variant | Requests | Of those, for fingerprints |
+|---|---|---|
+| Pools of 13 MiB, not gathered, and a smaller driver | 1,681,000 | 1,390,000 |
+| Pools of 31 MiB, 46 gatherers | 200,000 | 107,000 |
+| 31 gatherers, and only as many reducers as leave 16,384 records in a slice | 109,000 | 20,000 |
+
+Two more causes showed there:
+
+- A JVM without C2 spent 7 CPU seconds on trials of the vector kernel, which it cannot win. It now keeps the scalar one.
+- 250 workers enumerated the result of a `natural` table. For their replies to fit the driver, the regions shrank to 31,000 items, and the job ended `out_of_memory` on pools of 31 MiB. The regions now keep their size, and small pools use 40 workers. That completed on pools of 50 MiB.
+
+## Narrow shuffles stay in waves
+
+They were to become stages, and did not, by reasoning only:
+
+- A stage has one pull of fixed records. The 1 to 2 bytes a row come from a second pull, whose selection depends on the first, into lists that are sorted and coded for each partition.
+- A stage's holder packs all its rows before any task. Sorted, distinct partitions of a table that exceeds the memory would need an external sort. A wave scans the rows again instead.
+
+Their fault was that one refusal halved the waves of all workers for the rest of a shuffle. A worker now divides its own share, and spills what it keeps. `NarrowMemoryPressureTest` leaves one worker 4.3 MiB for a sort of 300,000 rows, and the job needs no retry.
+The barriers remain; up to nine waves hide them.
