@@ -23,7 +23,7 @@ of a task, or have no task.
 
 | Phase | Start | 50% | 90% | Last | End | Computing | Sending | Host | Disk | Sets | Rows | Serial | No task | MB/s | Why the last were last, or what all waited for |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
-| Snapshot | 0 | 9 | 11 | 23 | 24 | 62% | 3% | 2% | 0% | | | | 33% | 0 | A slow machine, whose host took 26% of its time later in the job |
+| Snapshot | 0 | 9 | 11 | 23 | 24 | 62% | 3% | 2% | 0% | | | | 33% | 0 | One worker described the columns for 10 s ([background-pass](background-pass.md)) |
 | Encode | 24 | 63 | 64 | 65 | 65 | 23% | 14% | 6% | 0% | | | | 56% | 42 | Others: the dictionaries' steps end at barriers |
 | Seed, level 1 | 65 | 105 | 105 | 105 | 105 | 17% | 22% | 9% | 0% | | | | 51% | 75 | Others: serial checks, on links that also carry the rows' two copies |
 | Real rules | 105 | 141 | 142 | 142 | 142 | 25% | 19% | 9% | 0% | 0% | 20% | 0% | 26% | 75 | Others, and the same copies |
