@@ -20,7 +20,7 @@ Natural tables of 4 million rows, on four workers with one thread each. These ar
 | | Beside them, as now | 5 | 1,269 | 3,017 | 213 | 627 |
 | 9104 | None | | 524 | 2,041 | | |
 | | Before the pivots | 9 | 801 | 2,764 | 277 | 723 |
-| | Beside them, if 1.5 times faster than the pivots | 5 | 635 | 2,532 | 111 | 491 |
+| | Beside them, as now | 7 | 656 | 2,639 | 132 | 598 |
 
 **The price is a later interim result on a small cluster.** With seed 9103, levels 0 to 4 came at 86 of 144 s before the pivots, and at 99 of 123 s beside them, before the rules ran beside the pilots.
 
