@@ -132,7 +132,7 @@ enum GroupMethod {
         screenCost += i < screen.branchIndex ? cost : 0;
       }
     }
-    if (partnerCount < GroupScan.MAX_LISTED_COUNT
+    if (partnerCount < GroupScan.MIN_LIST_LIMIT
         && pairCount <= Math.min(MAX_PAIR_COUNT, Math.min(splitCost, screenCost))) {
       return PAIR;
     }

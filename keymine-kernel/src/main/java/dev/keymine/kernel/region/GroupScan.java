@@ -11,13 +11,18 @@ import java.util.function.ObjLongConsumer;
  * differs on an RHS has one of them. If the right-hand sides rarely differ, those are few.
  */
 final class GroupScan {
-  /** More differing rows than this are not listed. */
-  static final int MAX_LISTED_COUNT = 1024;
+  /** Partners are few if the group has this many times as many rows. */
+  static final int ROWS_PER_PARTNER = 8;
+
+  /** Fewer differing rows than this are always listed, and more only if they are few. */
+  static final int MIN_LIST_LIMIT = 1024;
+
+  private static final int MAX_LIST_LIMIT = 8192;
 
   /** All rows of a smaller group are partners, since finding fewer costs more than it saves. */
   private static final int MIN_COMPARED_SIZE = 24;
 
-  /** All rows are partners if over half of this many first rows differ. */
+  /** All rows are partners if over three quarters of this many rows in the middle differ. */
   private static final int TRIAL_ROW_COUNT = 16;
 
   /** A group of this size tries up to {@link #MAX_TRIAL_COUNT} rows as its first. */
@@ -33,9 +38,12 @@ final class GroupScan {
   private final long[] differences;
 
   /** The positions of the first rows that differ from the first row on an RHS. */
-  private final int[] differingPositions = new int[MAX_LISTED_COUNT + PairFilter.BATCH_SIZE];
+  private int[] differingPositions = {};
 
   private int differingCount;
+
+  /** The {@link #differingCount} from which all rows are partners. */
+  private int listLimit;
 
   /** The end of the rows that have been compared with the first. */
   private int comparedEnd;
@@ -58,7 +66,11 @@ final class GroupScan {
     rows = stack.rows;
     start = group.start();
     end = group.end();
-    differingCount = MAX_LISTED_COUNT;
+    listLimit = Math.clamp(group.getSize() / ROWS_PER_PARTNER, MIN_LIST_LIMIT, MAX_LIST_LIMIT);
+    if (differingPositions.length < listLimit + PairFilter.BATCH_SIZE) {
+      differingPositions = new int[Integer.highestOneBit(2 * listLimit - 1) + PairFilter.BATCH_SIZE];
+    }
+    differingCount = listLimit;
     comparedEnd = start + 1;
     rowCount += group.getSize();
     return records.comparator.findConstants(records.words, rows, start, end, differences);
@@ -79,27 +91,36 @@ final class GroupScan {
       return;
     }
     int trialCount = end - start < MIN_RETRIED_SIZE ? 1 : MAX_TRIAL_COUNT;
-    for (int trial = 1; !tryFirstRow(rhs) && trial < trialCount; trial++) {
-      // The first row may be one of the few that differ from the others.
-      int position = start + trial * ((end - start) / MAX_TRIAL_COUNT);
+    for (int trial = 0; trial < trialCount && differingCount == listLimit; trial++) {
+      // The parent's partners are at one end, and any row may be among the few that differ.
+      int position = start + (trial + 1) * ((end - start) / (trialCount + 1));
       int row = rows[position];
       rows[position] = rows[start];
       rows[start] = row;
+      differingCount = isFirstRowUsual(rhs) ? 0 : listLimit;
     }
-    while (comparedEnd < end && differingCount < MAX_LISTED_COUNT) {
+    comparedEnd = start + 1;
+    while (comparedEnd < end && differingCount < listLimit) {
       addDifferingRows(PairFilter.BATCH_SIZE, rhs.words());
     }
   }
 
   /** Compares some rows with the first, and returns whether few enough of them differ. */
-  private boolean tryFirstRow(ColumnSet rhs) {
+  private boolean isFirstRowUsual(ColumnSet rhs) {
     differingCount = 0;
-    comparedEnd = start + 1;
+    comparedEnd = (start + end - TRIAL_ROW_COUNT) / 2;
     addDifferingRows(TRIAL_ROW_COUNT, rhs.words());
-    if (differingCount > TRIAL_ROW_COUNT * 3 / 4) {
-      differingCount = MAX_LISTED_COUNT;
+    return differingCount <= TRIAL_ROW_COUNT * 3 / 4;
+  }
+
+  /** Continues with {@code group}, which starts with the partners and has some other rows. */
+  void selectRows(GroupStack stack, Group group) {
+    rows = stack.rows;
+    start = group.start();
+    end = group.end();
+    for (int i = 0; i < differingCount; i++) {
+      differingPositions[i] = start + i;
     }
-    return differingCount < MAX_LISTED_COUNT;
   }
 
   int getSize() {
@@ -107,7 +128,7 @@ final class GroupScan {
   }
 
   int getPartnerCount() {
-    return differingCount < MAX_LISTED_COUNT ? differingCount : end - start - 1;
+    return differingCount < listLimit ? differingCount : end - start - 1;
   }
 
   /** Makes the rows below the offset {@code newEnd} the partners, if they can be listed. */
@@ -116,12 +137,12 @@ final class GroupScan {
       return false;
     }
     differingCount = 0;
-    for (int i = start; i < end && differingCount < MAX_LISTED_COUNT; i++) {
+    for (int i = start; i < end && differingCount < listLimit; i++) {
       if (rows[i] < newEnd) {
         differingPositions[differingCount++] = i;
       }
     }
-    return differingCount < MAX_LISTED_COUNT;
+    return differingCount < listLimit;
   }
 
   /** Moves the partners to the start of the group. */
@@ -131,6 +152,7 @@ final class GroupScan {
       int row = rows[position];
       rows[position] = rows[start + i];
       rows[start + i] = row;
+      differingPositions[i] = start + i;
     }
   }
 
@@ -139,7 +161,7 @@ final class GroupScan {
     pairs.size = count;
     for (int i = 0; i < count; i++) {
       int first =
-          differingCount < MAX_LISTED_COUNT
+          differingCount < listLimit
               ? differingPositions[random.nextInt(differingCount)]
               : random.nextInt(start, end);
       int second = random.nextInt(start, end - 1);

@@ -52,20 +52,23 @@ final class GroupScreener {
 
   /**
    * Hands to the filter the passing pairs of {@code group} that have one of its first {@code
-   * partnerCount} rows. It leaves out the rest once the round is cancelled.
+   * partnerCount} rows. It leaves out the rest once the round is cancelled, or once over {@code
+   * maxPassCount} pairs have passed the scores. Only the latter returns false.
    */
-  void screenGroup(
+  boolean screenGroup(
       PairScreen screen,
       RecordArray records,
       int[] groupRows,
       GroupStack.Group group,
-      int partnerCount) {
+      int partnerCount,
+      long maxPassCount) {
     int size = group.getSize();
     sortRows(screen.scores, records, groupRows, group, partnerCount < size - 1);
     planes.loadRows(screen.scores, records, rows, size);
     scorePassCount = 0;
     patternPassCount = 0;
-    for (int tile = 0; tile < size && !round.isCancelled(); tile += BitPlanes.TILE_SIZE) {
+    int tile = 0;
+    for (; tile < size && scorePassCount <= maxPassCount && !round.isCancelled(); tile += BitPlanes.TILE_SIZE) {
       int tileEnd = Math.min(size, tile + BitPlanes.TILE_SIZE);
       int rowEnd = Math.min(partnerCount, tileEnd - 1);
       planes.fillTile(tile, tileEnd);
@@ -81,10 +84,12 @@ final class GroupScreener {
       planes.clearTile(tile, tileEnd);
     }
     flushPairs(screen, records, group.node());
+    int screenedSize = Math.min(size, tile);
     screen.updatePassRates(
-        GroupMethod.countPairs(size, partnerCount), scorePassCount, patternPassCount);
+        GroupMethod.countPairs(screenedSize, Math.min(partnerCount, screenedSize)), scorePassCount, patternPassCount);
     workCount +=
         scorePassCount + (long) GroupMethod.estimateScoringCost(screen.scores, size, partnerCount);
+    return screenedSize == size || round.isCancelled();
   }
 
   /**

@@ -17,6 +17,17 @@ final class GroupSearch {
   /** A node's screen is planned again, with a larger table, once its groups cost this much more. */
   private static final int SCREEN_COST_GROWTH = 8;
 
+  /** What the plans below a node may cost, in pairs, if its screen gives way to splits. */
+  private static final int SPLIT_PLANNING_COST = 1 << 19;
+
+  /** A smaller group is split whole, without a semi-join with its partners. */
+  private static final int MIN_JOINED_SIZE = 64;
+
+  private static final int MIN_COMBINED_SIZE = 256;
+
+  /** Fewer partners are compared with all rows for what combining those would cost. */
+  private static final int MIN_COMBINED_PARTNER_COUNT = 3;
+
   final PairChecker checker;
 
   private final RoundState round;
@@ -28,17 +39,17 @@ final class GroupSearch {
   private RecordArray partitionRecords;
   private RecordArray records;
 
-  // Most small rounds need no screen.
+  // Most small rounds need none of these.
   private @Nullable ScreenPlanner screenPlanner;
   private @Nullable GroupScreener screener;
+  private @Nullable RowCombiner combiner;
 
   GroupSearch(RoundState round) {
     this.round = round;
     RoundLimits limits = round.budget.limits();
     checker = new PairChecker(round);
     filter = new PairFilter(round, checker);
-    boolean hasNewRows = round.task.lostSets() != null;
-    splitter = new GroupSplitter(filter, limits, hasNewRows);
+    splitter = new GroupSplitter(filter, limits);
     aligner =
         new RecordAligner(
             round.task.layout(), round.alignedComparator, round.budget.maxCopiedRowCount());
@@ -52,6 +63,7 @@ final class GroupSearch {
     return splitter.splitCount
         + filter.pairCount
         + scan.rowCount
+        + (combiner == null ? 0 : combiner.workCount)
         + (screener == null ? 0 : screener.workCount);
   }
 
@@ -116,7 +128,9 @@ final class GroupSearch {
     // Without a limit, the later branches exclude the pairs of this one.
     if (group.branchIndex() + 1 < group.endBranchIndex()
         && (!constant || node.plan.region().isLimited())) {
-      stack.push(group.selectBranches(group.branchIndex() + 1, group.endBranchIndex()));
+      Group rest = group.selectBranches(group.branchIndex() + 1, group.endBranchIndex());
+      // The child of a constant branch reorders the same rows.
+      stack.push(constant ? rest.selectRows(rest.start(), rest.end(), 0) : rest);
     }
     boolean needsOldPairs = node.plan.oldPairBranches().contains(branch.column());
     if (group.constants().containsAll(branch.rhs()) || (!needsOldPairs && group.newEnd() == 0)) {
@@ -181,8 +195,46 @@ final class GroupSearch {
     int branchCount = child.plan.branches().size();
     if (branchCount > 0) {
       searchGroup(
-          new Group(
-              child, 0, branchCount, group.start(), group.end(), constants, 0, group.newEnd()));
+          combineRows(
+              new Group(
+                  child, 0, branchCount, group.start(), group.end(), constants, 0, group.newEnd(), 0)));
+    }
+  }
+
+  /** Returns the group that has just been scanned or, if it has few partners, fewer of its rows. */
+  private Group combineRows(Group group) {
+    int partnerCount = scan.getPartnerCount();
+    if (group.getSize() < MIN_COMBINED_SIZE || partnerCount < MIN_COMBINED_PARTNER_COUNT || !hasFewPartners(group)) {
+      return group;
+    }
+    scan.movePartners();
+    ColumnSet columns = group.node().plan.region().allowed().union(round.task.region().excluded());
+    combiner = combiner == null ? new RowCombiner(round.alignedComparator, round.budget.limits()) : combiner;
+    Group combined =
+        combiner.combineRows(
+            records,
+            stack,
+            group,
+            partnerCount,
+            columns.intersect(round.task.sentColumns()).minus(group.constants()));
+    scan.selectRows(stack, combined);
+    return combined;
+  }
+
+  /** With a baseline, the new rows are the partners of most branches instead. */
+  private boolean hasFewPartners(Group group) {
+    return round.task.lostSets() == null
+        && group.node().remainingRouteLength == 0
+        && scan.getPartnerCount() <= group.getSize() / GroupScan.ROWS_PER_PARTNER;
+  }
+
+  /** Pushes branches of the scanned group, with its partners first if they are few. */
+  private void pushBranches(Group group) {
+    if (group.getSize() >= MIN_JOINED_SIZE && hasFewPartners(group)) {
+      scan.movePartners();
+      stack.push(group.selectRows(group.start(), group.end(), scan.getPartnerCount()));
+    } else {
+      stack.push(group);
     }
   }
 
@@ -228,7 +280,7 @@ final class GroupSearch {
             node, stack.reserveCopy(group), group.start(), group.end(), scan.getPartnerCount());
       }
       case SCREEN -> screenPairs(group, Objects.requireNonNull(screen));
-      case SPLIT -> stack.push(group);
+      case SPLIT -> pushBranches(group);
     }
   }
 
@@ -275,9 +327,14 @@ final class GroupSearch {
   private void screenPairs(Group group, PairScreen screen) {
     scan.movePartners();
     screener = screener == null ? new GroupScreener(round, filter) : screener;
-    screener.screenGroup(screen, records, stack.rows, group, scan.getPartnerCount());
+    double cost = GroupMethod.estimateScreenCost(screen, group.getSize(), scan.getPartnerCount());
+    long maxPassCount = (long) (round.budget.limits().screenOverrunFactor() * (cost + SPLIT_PLANNING_COST));
+    if (!screener.screenGroup(screen, records, stack.rows, group, scan.getPartnerCount(), maxPassCount)) {
+      pushBranches(group);
+      return;
+    }
     if (screen.branchIndex > 0) {
-      stack.push(group.selectBranches(0, screen.branchIndex));
+      pushBranches(group.selectBranches(0, screen.branchIndex));
     }
   }
 }

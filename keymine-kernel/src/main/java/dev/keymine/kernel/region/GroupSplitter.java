@@ -4,6 +4,8 @@ import dev.keymine.common.Hashes;
 import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.kernel.region.GroupStack.Group;
+import dev.keymine.lattice.ColumnSet;
+import java.util.Arrays;
 
 /** Splits groups by a column, into the pairs of the small subgroups and the large subgroups. */
 final class GroupSplitter {
@@ -17,6 +19,9 @@ final class GroupSplitter {
 
   /** The rows that are alone in their slot are all written below this position. */
   private static final int FIRST_POSITION = 2;
+
+  /** The rows that show whether a large group has a majority code. */
+  private static final int VOTE_COUNT = 15;
 
   private final PairFilter filter;
   private final int maxPairedSize;
@@ -32,13 +37,13 @@ final class GroupSplitter {
   /** The slots with several rows, and then the end of the rows of each. */
   private final char[] repeatedSlots;
 
-  /** By slot, whether a new row of the group has it. Empty unless the records flag new rows. */
-  private final byte[] newSlots;
+  /** By slot, whether a partner has it. All are 0 between splits. */
+  private final byte[] partnerSlots;
 
   /** The rows that were split. */
   long splitCount;
 
-  GroupSplitter(PairFilter filter, RoundLimits limits, boolean hasNewRows) {
+  GroupSplitter(PairFilter filter, RoundLimits limits) {
     this.filter = filter;
     maxPairedSize = limits.maxPairedGroupSize();
     codes = new long[limits.chunkRowCount()];
@@ -46,7 +51,7 @@ final class GroupSplitter {
     slots = new char[codes.length];
     counters = new char[1 << countSlotBits(codes.length)];
     repeatedSlots = new char[codes.length];
-    newSlots = new byte[hasNewRows ? counters.length : 0];
+    partnerSlots = new byte[counters.length];
   }
 
   /**
@@ -83,12 +88,13 @@ final class GroupSplitter {
   void splitGroup(
       RecordArray records, GroupStack stack, Group whole, PlanNode target, boolean needsOldPairs) {
     splitCount += whole.getSize();
-    int newCount = needsOldPairs ? -1 : stack.copyNewRows(whole, groupRows);
-    if (newCount == 0) {
+    int partnerCount = needsOldPairs ? copyPartners(records, stack, whole) : stack.copyNewRows(whole, groupRows);
+    if (partnerCount == 0) {
       return;
     }
-    boolean onlyNew = newCount > 0 && newCount < codes.length;
-    Group group = onlyNew ? selectNewValues(records, stack, whole, newCount) : whole;
+    boolean joins = partnerCount > 0 && partnerCount < codes.length;
+    boolean onlyNew = joins && !needsOldPairs;
+    Group group = joins ? selectPartnerValues(records, stack, whole, partnerCount) : whole;
     if (group.getSize() > codes.length) {
       cutGroup(records, stack, group);
       return;
@@ -109,10 +115,10 @@ final class GroupSplitter {
     }
     for (int i = 0, start = group.end() + FIRST_POSITION; i < slotCount; i++) {
       int end = group.end() + repeatedSlots[i];
-      int partnerCount = onlyNew ? countNewRows(rows, start, end, group.newEnd()) : end - start - 1;
+      int pairedCount = onlyNew ? countNewRows(rows, start, end, group.newEnd()) : end - start - 1;
       if (end - start <= maxPairedSize
-          || (onlyNew && partnerCount <= Math.ceilDiv(maxPairedSize, 2))) {
-        filter.addGroup(target, rows, start, end, partnerCount);
+          || (onlyNew && pairedCount <= Math.ceilDiv(maxPairedSize, 2))) {
+        filter.addGroup(target, rows, start, end, pairedCount);
       } else {
         stack.push(group.createPiece(start, end, Long.SIZE));
       }
@@ -125,15 +131,30 @@ final class GroupSplitter {
    * code as a subgroup, and the others to be split again.
    */
   void separateFirstCode(RecordArray records, GroupStack stack, Group group) {
+    records.readCodes(stack.rows, group.start(), 1, group.getBranch().column(), codes);
+    separateCode(records, stack, group, codes[0], 0);
+  }
+
+  /** Pushes the rows with {@code code} as a subgroup, and the others with {@code shift}. */
+  private void separateCode(
+      RecordArray records, GroupStack stack, Group group, long code, int shift) {
     int[] rows = stack.reserveCopy(group);
-    records.readCodes(rows, group.start(), group.getSize(), group.getBranch().column(), codes);
     int middle = group.end();
     int end = middle + group.getSize();
-    for (int i = 0, position = end; i < group.getSize(); i++) {
-      rows[codes[i] == codes[0] ? --position : middle++] = rows[group.start() + i];
+    for (int start = group.start(), position = end; start < group.end(); start += codes.length) {
+      int count = Math.min(codes.length, group.end() - start);
+      records.readCodes(rows, start, count, group.getBranch().column(), codes);
+      for (int i = 0; i < count; i++) {
+        // The side that does not advance is overwritten by a later row, or by this one.
+        rows[middle] = rows[start + i];
+        rows[position - 1] = rows[start + i];
+        int equal = codes[i] == code ? 1 : 0;
+        middle += 1 - equal;
+        position -= equal;
+      }
     }
     if (middle - group.end() > 1) {
-      stack.push(group.createPiece(group.end(), middle, 0));
+      stack.push(group.createPiece(group.end(), middle, shift));
     }
     if (end - middle > 1) {
       stack.push(group.createPiece(middle, end, Long.SIZE));
@@ -176,6 +197,30 @@ final class GroupSplitter {
     }
   }
 
+  /**
+   * Moves the partners that differ from the other rows on an RHS of the first branch to the start of
+   * {@code group} and copies them to {@link #groupRows}. Returns their number, or -1 if unknown.
+   */
+  private int copyPartners(RecordArray records, GroupStack stack, Group group) {
+    if (group.partnerCount() == 0 || group.partnerCount() >= codes.length) {
+      return -1;
+    }
+    int[] rows = stack.rows;
+    ColumnSet rhs = group.getBranch().rhs();
+    ColumnSet agreeSet = rhs.retainBelow(0);
+    int count = 0;
+    for (int i = group.start(); i < group.start() + group.partnerCount(); i++) {
+      int row = rows[i];
+      records.comparator.compareRows(records.words, row, rows[group.end() - 1], agreeSet.words());
+      if (!agreeSet.containsAll(rhs)) {
+        rows[i] = rows[group.start() + count];
+        rows[group.start() + count] = row;
+        groupRows[count++] = row;
+      }
+    }
+    return count;
+  }
+
   /** New rows come first. */
   private static int countNewRows(int[] rows, int start, int end, int newEnd) {
     int position = start;
@@ -186,33 +231,33 @@ final class GroupSplitter {
   }
 
   /**
-   * Copies the {@code newCount} rows in {@link #groupRows} behind {@code group}, followed by the
-   * old rows that share a slot with one of them.
+   * Copies the {@code partnerCount} rows in {@link #groupRows} behind {@code group}, followed by the
+   * rows that share a slot with one of them, and are not among them.
    */
-  private Group selectNewValues(RecordArray records, GroupStack stack, Group group, int newCount) {
+  private Group selectPartnerValues(RecordArray records, GroupStack stack, Group group, int partnerCount) {
     int column = group.getBranch().column();
-    int slotBits = countSlotBits(newCount);
+    int slotBits = countSlotBits(partnerCount);
     long multiplier = chooseMultiplier(records, column, slotBits);
-    records.readCodes(groupRows, 0, newCount, column, codes);
-    hashCodes(codes, newCount, multiplier, slotBits, slots);
-    for (int i = 0; i < newCount; i++) {
-      newSlots[slots[i]] = 1;
+    records.readCodes(groupRows, 0, partnerCount, column, codes);
+    hashCodes(codes, partnerCount, multiplier, slotBits, slots);
+    for (int i = 0; i < partnerCount; i++) {
+      partnerSlots[slots[i]] = 1;
     }
     int[] rows = stack.reserveCopy(group);
-    System.arraycopy(groupRows, 0, rows, group.end(), newCount);
-    int end = group.end() + newCount;
+    System.arraycopy(groupRows, 0, rows, group.end(), partnerCount);
+    int end = group.end() + partnerCount;
     int lastNewRow = group.newEnd() - 1;
-    for (int start = group.start(); start < group.end(); start += codes.length) {
+    for (int start = group.start() + (group.newEnd() == 0 ? partnerCount : 0); start < group.end(); start += codes.length) {
       int count = Math.min(codes.length, group.end() - start);
       records.readCodes(rows, start, count, column, codes);
       for (int i = 0; i < count; i++) {
         int row = rows[start + i];
         rows[end] = row;
-        end += newSlots[(int) ((codes[i] * multiplier) >>> -slotBits)] & (lastNewRow - row) >>> 31;
+        end += partnerSlots[(int) ((codes[i] * multiplier) >>> -slotBits)] & (lastNewRow - row) >>> 31;
       }
     }
-    for (int i = 0; i < newCount; i++) {
-      newSlots[slots[i]] = 0;
+    for (int i = 0; i < partnerCount; i++) {
+      partnerSlots[slots[i]] = 0;
     }
     return group.createPiece(group.end(), end, group.shift());
   }
@@ -233,8 +278,18 @@ final class GroupSplitter {
     return count;
   }
 
-  /** Radix-partitions a large group by the next digit of its codes. */
+  /** Separates the majority code of a large group, or radix-partitions it by the next digit. */
   private void cutGroup(RecordArray records, GroupStack stack, Group group) {
+    int voteCount = Math.min(VOTE_COUNT, codes.length);
+    for (int i = 0; i < voteCount; i++) {
+      groupRows[i] = stack.rows[group.end() - 1 - i * (group.getSize() / voteCount)];
+    }
+    records.readCodes(groupRows, 0, voteCount, group.getBranch().column(), codes);
+    Arrays.sort(codes, 0, voteCount);
+    if (countEqual(codes[voteCount / 2], voteCount) > voteCount / 2) {
+      separateCode(records, stack, group, codes[voteCount / 2], group.shift());
+      return;
+    }
     byte[] digits = new byte[group.getSize()];
     int[] ends = new int[DIGIT_COUNT + 1];
     long varyingBits = countDigits(records, stack.rows, group, digits, ends);
@@ -250,6 +305,10 @@ final class GroupSplitter {
         stack.push(group.createPiece(start, ends[digit], shift));
       }
     }
+  }
+
+  private long countEqual(long code, int count) {
+    return Arrays.stream(codes, 0, count).filter(other -> other == code).count();
   }
 
   /**

@@ -32,6 +32,7 @@ final class GroupStack {
    * @param constants some of the columns on which all rows agree
    * @param shift the codes of the first of those branches are equal below this bit
    * @param newEnd the rows below this offset are new, and their pairs are still to be listed
+   * @param partnerCount if not 0, all rows but this many first ones agree on the right-hand sides
    */
   record Group(
       PlanNode node,
@@ -41,7 +42,8 @@ final class GroupStack {
       int end,
       ColumnSet constants,
       int shift,
-      int newEnd) {
+      int newEnd,
+      int partnerCount) {
     int getSize() {
       return end - start;
     }
@@ -51,22 +53,27 @@ final class GroupStack {
     }
 
     Group selectBranches(int from, int to) {
-      return new Group(node, from, to, start, end, constants, 0, newEnd);
+      return new Group(node, from, to, start, end, constants, 0, newEnd, partnerCount);
     }
 
     /** Returns the branches from {@code from} on, for which the new pairs have been listed. */
     Group selectOldPairs(int from) {
-      return new Group(node, from, endBranchIndex, start, end, constants, 0, 0);
+      return new Group(node, from, endBranchIndex, start, end, constants, 0, 0, 0);
     }
 
     /** Returns some of the rows, copied to another range, for only the first branch. */
     Group createPiece(int from, int to, int equalBits) {
-      return new Group(node, branchIndex, branchIndex + 1, from, to, constants, equalBits, newEnd);
+      return new Group(node, branchIndex, branchIndex + 1, from, to, constants, equalBits, newEnd, 0);
+    }
+
+    /** Returns the rows from {@code from} to {@code to}, which start with {@code count} partners. */
+    Group selectRows(int from, int to, int count) {
+      return new Group(node, branchIndex, endBranchIndex, from, to, constants, shift, newEnd, count);
     }
 
     private Group moveRows(int from, int movedNewEnd) {
       return new Group(
-          node, branchIndex, endBranchIndex, from, from + getSize(), constants, shift, movedNewEnd);
+          node, branchIndex, endBranchIndex, from, from + getSize(), constants, shift, movedNewEnd, partnerCount);
     }
 
     private long estimateWork() {

@@ -171,7 +171,7 @@ public final class RegionRound {
           openWorkCounts[i]++;
           GroupStack stack = new GroupStack(i, new int[0]);
           stack.push(
-              new GroupStack.Group(root, 0, 1, 0, state.countRows(i), empty, shift, newEnds[i]));
+              new GroupStack.Group(root, 0, 1, 0, state.countRows(i), empty, shift, newEnds[i], 0));
           queuedWork.addLast(stack);
         }
       }

@@ -36,8 +36,8 @@ record RoundBudget(
 
   private static final int MIN_CHUNK_ROW_COUNT = 128;
 
-  /** The arrays of the splitter and of the filter. */
-  private static final int BYTES_PER_CHUNK_ROW = 96;
+  /** The arrays of the splitter, of the filter and of the combiner. */
+  private static final int BYTES_PER_CHUNK_ROW = 200;
 
   /** A thread's sample of pairs and its bit planes. */
   private static final int FIXED_SCREEN_BYTES = 512 << 10;
@@ -172,7 +172,7 @@ record RoundBudget(
         setBytes * (SHARED_WITNESS_COPIES + WITNESS_COPIES_PER_THREAD * threadCount);
     return new RoundBudget(
         new RoundLimits(
-            chunkRowCount, limits.maxPairedGroupSize(), limits.planCost(), limits.forcesScreens()),
+            chunkRowCount, limits.maxPairedGroupSize(), limits.planCost(), limits.forcesScreens(), limits.screenOverrunFactor()),
         threadCount,
         treeBytes,
         treeBytes / 2 / (setBytes + Long.BYTES),

@@ -8,9 +8,15 @@ package dev.keymine.kernel.region;
  * @param planCost what planning a node costs beyond its agree sets, in scanned sets
  * @param forcesScreens whether groups are screened whatever that costs in time and memory; for
  *     tests
+ * @param screenOverrunFactor a group is split after all once the pairs that pass its screen cost
+ *     this many times the estimate
  */
 public record RoundLimits(
-    int chunkRowCount, int maxPairedGroupSize, int planCost, boolean forcesScreens) {
+    int chunkRowCount, int maxPairedGroupSize, int planCost, boolean forcesScreens, int screenOverrunFactor) {
   public static final RoundLimits DEFAULT =
       new RoundLimits(8192, 7, 4096, /* forcesScreens= */ false);
+
+  public RoundLimits(int chunkRowCount, int maxPairedGroupSize, int planCost, boolean forcesScreens) {
+    this(chunkRowCount, maxPairedGroupSize, planCost, forcesScreens, 2);
+  }
 }

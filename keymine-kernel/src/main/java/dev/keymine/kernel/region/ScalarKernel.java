@@ -8,6 +8,9 @@ public class ScalarKernel implements SearchKernel {
   /** The distance in {@link BitPlanes#blockPlanes} from one input of a row to the next. */
   static final int INPUT_LENGTH = BitPlanes.BLOCK_SIZE;
 
+  /** The records that are read word by word, which must stay in the first-level cache. */
+  private static final int CACHED_ROW_COUNT = 256;
+
   @Override
   public boolean isSupported() {
     return true;
@@ -55,13 +58,17 @@ public class ScalarKernel implements SearchKernel {
   @Override
   public void uniteDifferences(
       long[] records, int[] rows, int start, int end, int wordCount, long[] differences) {
-    for (int w = 0; w < wordCount; w++) {
-      long first = records[rows[start] + w];
-      long union = 0;
-      for (int i = start + 1; i < end; i++) {
-        union |= first ^ records[rows[i] + w];
+    Arrays.fill(differences, 0, wordCount, 0);
+    for (int block = start + 1; block < end; block += CACHED_ROW_COUNT) {
+      int blockEnd = Math.min(end, block + CACHED_ROW_COUNT);
+      for (int w = 0; w < wordCount; w++) {
+        long first = records[rows[start] + w];
+        long union = 0;
+        for (int i = block; i < blockEnd; i++) {
+          union |= first ^ records[rows[i] + w];
+        }
+        differences[w] |= union;
       }
-      differences[w] = union;
     }
   }
 

@@ -20,7 +20,7 @@ class GroupStackTest {
   void limitsTheRowsOfAllMovedGroupsTogether() {
     GroupStack stack = new GroupStack(0, IntStream.range(0, ROW_COUNT).toArray());
     for (int start = 0; start < ROW_COUNT; start += GROUP_SIZE) {
-      stack.push(new Group(null, 0, 1, start, start + GROUP_SIZE, null, 0, 0));
+      stack.push(new Group(null, 0, 1, start, start + GROUP_SIZE, null, 0, 0, 0));
     }
 
     GroupStack other = Objects.requireNonNull(stack.splitOffHalf(1, MAX_SHARED_ROW_COUNT));

@@ -77,6 +77,15 @@ class LargeGroupTest {
     }
   }
 
+  /** The screen ends after its first tile, which has few of the maximal agree sets. */
+  @Test
+  void splitsAGroupWhosePairsOverrunTheirScreen() {
+    assertFindsMaximalSets(
+        createStream(14, 2000, 4),
+        List.of(),
+        new RoundLimits(8192, 7, 1, /* forcesScreens= */ true, /* screenOverrunFactor= */ 0));
+  }
+
   /** Returns rows of one route value, in which all columns have two bits or more. */
   private static RandomStream createStream(int columnCount, int rowCount, int valueCount) {
     RandomStream stream =
@@ -99,6 +108,10 @@ class LargeGroupTest {
   }
 
   private void assertFindsMaximalSets(RandomStream stream, List<ColumnSet> knownSets) {
+    assertFindsMaximalSets(stream, knownSets, new RoundLimits(8192, 7, 1, /* forcesScreens= */ false));
+  }
+
+  private void assertFindsMaximalSets(RandomStream stream, List<ColumnSet> knownSets, RoundLimits limits) {
     ColumnSet route = stream.empty.with(ROUTE_COLUMN);
     ColumnSet rhs = stream.empty.with(RHS_COLUMN);
     ColumnSet excluded = stream.empty.with(EXCLUDED_COLUMN);
@@ -118,7 +131,7 @@ class LargeGroupTest {
                 route,
                 knownSets,
                 Integer.MAX_VALUE,
-                new RoundLimits(8192, 7, 1, /* forcesScreens= */ false)),
+                limits),
             new long[][] {stream.packRecords(stream.rows)},
             new boolean[1],
             new CountingMemory(1L << 32),

@@ -67,6 +67,17 @@ final class RandomStream {
     }
   }
 
+  /** Gives a column one code on nearly all rows if it is in {@code rhs}, and otherwise on most. */
+  void makeSparse(ColumnSet rhs) {
+    for (int column = 1; column <= columnCount; column++) {
+      long usualCode = rows.getFirst()[column];
+      double otherShare = random.nextDouble(rhs.contains(column) ? 0.1 : Math.min(1, 5.0 / columnCount));
+      for (long[] row : rows) {
+        row[column] = random.nextDouble() < otherShare ? row[column] : usualCode;
+      }
+    }
+  }
+
   void setCodeBits(IntUnaryOperator codeBitsByColumn) {
     int[] columns = sentColumns.toArray();
     layout = createLayout(columns, Arrays.stream(columns).map(codeBitsByColumn).toArray());

@@ -24,7 +24,7 @@ class RecordAlignerTest {
               .copyGroup(
                   stream.packRecords(stream.rows),
                   stack,
-                  new Group(null, 0, 1, 0, size, null, 0, newEnd));
+                  new Group(null, 0, 1, 0, size, null, 0, newEnd, 0));
 
       RecordArray copy = Objects.requireNonNull(stack.getCopy());
       int[] sourceRows = new int[group.getSize()];
@@ -49,7 +49,7 @@ class RecordAlignerTest {
     RandomStream stream = new RandomStream(1, 10, 150, 56);
     long[] records = stream.packRecords(stream.rows);
     RecordAligner aligner = createAligner(stream);
-    Group whole = new Group(null, 0, 4, 0, stream.rows.size(), null, 0, 0);
+    Group whole = new Group(null, 0, 4, 0, stream.rows.size(), null, 0, 0, 0);
     GroupStack stack = listRowsInReverse(stream);
     stack.push(aligner.copyGroup(records, stack, whole));
     GroupStack other = Objects.requireNonNull(stack.splitOffHalf(1, Integer.MAX_VALUE));

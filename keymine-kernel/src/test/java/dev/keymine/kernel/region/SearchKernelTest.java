@@ -58,13 +58,30 @@ class SearchKernelTest {
   })
   void refutesAllThatThePairsOfAFinishedPartitionRefute(
       int seedCount, int columnCount, int maxRowCount, double newRowShare) {
+    checkRandomRounds(seedCount, columnCount, maxRowCount, newRowShare, /* sparse= */ false);
+  }
+
+  /** Large groups have few partners, and most other rows agree with them on the same columns. */
+  @ParameterizedTest
+  @CsvSource({"150, 8, 1500", "90, 14, 1500", "12, 70, 900"})
+  void refutesAllThatThePairsOfSparseRowsRefute(int seedCount, int columnCount, int maxRowCount) {
+    checkRandomRounds(seedCount, columnCount, maxRowCount, 0, /* sparse= */ true);
+  }
+
+  private void checkRandomRounds(
+      int seedCount, int columnCount, int maxRowCount, double newRowShare, boolean sparse) {
     int checkedRoundCount = 0;
     Set<Boolean> checkedNullModes = new HashSet<>();
     for (int seed = 0; seed < seedCount; seed++) {
       RandomStream stream = new RandomStream(seed, columnCount, maxRowCount, 56);
       SplittableRandom random = stream.random;
       ColumnSet route = stream.drawSet(1 + seed % 2);
-      PairRegion region = drawRegion(stream, route);
+      PairRegion drawn = drawRegion(stream, route);
+      PairRegion region =
+          sparse ? drawn.removeRhs(drawn.rhs().minus(stream.drawSet(6))) : drawn;
+      if (sparse) {
+        stream.makeSparse(region.rhs());
+      }
       List<List<long[]>> partitions = partitionRows(stream, route);
       List<Set<ColumnSet>> agreeSets =
           partitions.stream().map(rows -> compareAllPairs(stream, rows, route)).toList();
@@ -118,7 +135,7 @@ class SearchKernelTest {
         }
       }
     }
-    assertThat(checkedRoundCount).as("finished partitions with pairs").isGreaterThan(seedCount);
+    assertThat(checkedRoundCount).as("finished partitions with pairs").isGreaterThan(sparse ? seedCount / 2 : seedCount);
     assertThat(checkedNullModes).as("values of nullsDistinct").hasSize(2);
   }
 
