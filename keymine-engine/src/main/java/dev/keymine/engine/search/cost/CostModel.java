@@ -114,6 +114,11 @@ public final class CostModel {
     return estimateRegionWork() / WORK_PER_THREAD_SECOND / session.workers.getMaxThreadCount();
   }
 
+  /** Returns the part of {@link #estimateRegionWork} that is not for shuffles. */
+  public double estimateReducerWork() {
+    return estimateRegionWork() - updateEstimate().shuffleWork;
+  }
+
   /** Returns the work that all reducers do in one second. */
   public double estimateWorkPerSecond() {
     return WORK_PER_THREAD_SECOND

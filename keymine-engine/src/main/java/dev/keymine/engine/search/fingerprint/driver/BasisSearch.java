@@ -33,6 +33,12 @@ public final class BasisSearch {
   /** The checks replace the regions if they hold, but are lost if they do not. */
   private static final double BUDGET_SHARE = 0.5;
 
+  /**
+   * While the witnesses are suspended, the cover lacks close pairs. The regions then learn as they
+   * run and checks tend to fail, so only this share of the reducers' estimated work is at stake.
+   */
+  private static final double WEAK_COVER_SHARE = 1.0 / 128;
+
   /** Before any evidence, the checks are expected to hold, with the weight of this many. */
   private static final int PRIOR_HELD_COUNT = 4;
 
@@ -197,8 +203,10 @@ public final class BasisSearch {
   /** A refuted check both makes no progress, and leaves several new candidates in its place. */
   private double estimateBudgetBytes(List<Item> candidates) {
     double heldShare = (double) heldCount / (heldCount + refutedCount);
+    double unreliableWork =
+        witnesses.isSuspended() ? (1 - WEAK_COVER_SHARE) * costs.estimateReducerWork() : 0;
     double work =
-        (budget.getRemainingWork() + BUDGET_SHARE * costs.estimatePlanningWork(candidates))
+        (budget.getRemainingWork() + BUDGET_SHARE * (costs.estimatePlanningWork(candidates) - unreliableWork))
             * job.rowCount
             / (job.rowCount + CHECK_OVERHEAD_ROW_COUNT);
     return heldShare * heldShare * work * CostModel.NARROW_BYTES_PER_WORK;
