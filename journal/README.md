@@ -38,6 +38,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [basis-search](basis-search.md) | Probes, the basis, and two-byte fingerprints |
 | | [cost-model](cost-model.md) | One estimate of the regions as the budget of witnesses, probes and checks |
 | | [sparse-columns](sparse-columns.md) | Work that follows the rows with a value |
+| | [few-partners](few-partners.md) | Semi-joins and combined rows in groups with few partners; real tables against FDHits |
 | | [maximal-witnesses](maximal-witnesses.md) | Maximal witnesses, and tables with small results but large lattices |
 | | [enumeration](enumeration.md) | Enumerating the result |
 | | [enumeration-of-hard-covers](enumeration-of-hard-covers.md) | Bitmaps for small subtrees, cheaper joins, and wide tables |

@@ -63,3 +63,27 @@ over a third of its timeout. So `TimeoutPolicy` ends a pass early only on eviden
 
 On two of four seeds of `one_hot_wide`, the witnesses were suspended shortly before their end. The regions stalled, the witnesses resumed and finished, and the regions then ran again,
 for over two minutes: a left-hand side of 100 columns is one path of 100 plans. Release 0.4.0 had finished with 200 single checks. They now follow witnesses that have run to their end.
+
+## Optional work on wide tables
+
+Single runs on 4 loaded cores, with equal checksums.
+
+**The extensions of a check.** The limit on its plans applied only to sampled conflicts at levels 0 and 1, and did not count the tests of a level limit, which are exponential. On 4 near keys and 80 flags,
+`--max-lhs 6` had no level after 25 s. Every check now gets 256 words for each row of the table, about what the shuffles cost that it can save, and that job takes 2.1 s. 800 flags of 3 rows each went from 9.0 to 6.7 s.
+
+**The pairs of a list.** A candidate below the last level reported up to 65,536 pairs, to decide its extensions. On 300 rarely filled columns, one round took the cover from 22,000 to 515,000 sets, and the next list took 7.6 s.
+On resident rows, deciding saves only a round, so the limit is now one pair for each 1,024 rows.
+
+| Pairs of a candidate | Search of 100,000 x 300, `--max-lhs 3` | 100,000 x 503, `--max-lhs 4`, without witnesses |
+|---|---|---|
+| 65,536 | 12.1 s | 22.3 s |
+| 1,024 | 5.2 s | 10.2 s |
+| 16 | 4.7 s | 6.3 s |
+
+We had blamed the enumerator for ignoring the level limit. It obeys it, but pruned each node set by set. Pruning full blocks by column halved that step's share of the samples, from 22% to 11%.
+
+**Witnesses under `--max-lhs`.** On the 503 columns with `--max-lhs 3`, they took 9 to 13 s, and the list alone 7. We tried them only after the list had overflowed. That made flags, baskets and random bits 1.5 to 3 times slower
+at `--max-lhs 8`, and was removed. A close pair's credit now counts only as many plans as the limit allows.
+
+**Checks on a weak cover.** If the witnesses are suspended, the reducers' estimate was 25 times their work on two sparse tables. It admitted a first batch of checks, of which most failed, for about 0.8 s with its planning.
+Only 1/128 of that estimate now counts. The shuffles count in full, so a large table still prefers a few checks.

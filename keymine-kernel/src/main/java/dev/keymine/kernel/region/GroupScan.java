@@ -68,7 +68,8 @@ final class GroupScan {
     end = group.end();
     listLimit = Math.clamp(group.getSize() / ROWS_PER_PARTNER, MIN_LIST_LIMIT, MAX_LIST_LIMIT);
     if (differingPositions.length < listLimit + PairFilter.BATCH_SIZE) {
-      differingPositions = new int[Integer.highestOneBit(2 * listLimit - 1) + PairFilter.BATCH_SIZE];
+      differingPositions =
+          new int[Integer.highestOneBit(2 * listLimit - 1) + PairFilter.BATCH_SIZE];
     }
     differingCount = listLimit;
     comparedEnd = start + 1;

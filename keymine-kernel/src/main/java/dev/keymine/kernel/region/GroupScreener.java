@@ -68,7 +68,9 @@ final class GroupScreener {
     scorePassCount = 0;
     patternPassCount = 0;
     int tile = 0;
-    for (; tile < size && scorePassCount <= maxPassCount && !round.isCancelled(); tile += BitPlanes.TILE_SIZE) {
+    for (;
+        tile < size && scorePassCount <= maxPassCount && !round.isCancelled();
+        tile += BitPlanes.TILE_SIZE) {
       int tileEnd = Math.min(size, tile + BitPlanes.TILE_SIZE);
       int rowEnd = Math.min(partnerCount, tileEnd - 1);
       planes.fillTile(tile, tileEnd);
@@ -86,7 +88,9 @@ final class GroupScreener {
     flushPairs(screen, records, group.node());
     int screenedSize = Math.min(size, tile);
     screen.updatePassRates(
-        GroupMethod.countPairs(screenedSize, Math.min(partnerCount, screenedSize)), scorePassCount, patternPassCount);
+        GroupMethod.countPairs(screenedSize, Math.min(partnerCount, screenedSize)),
+        scorePassCount,
+        patternPassCount);
     workCount +=
         scorePassCount + (long) GroupMethod.estimateScoringCost(screen.scores, size, partnerCount);
     return screenedSize == size || round.isCancelled();

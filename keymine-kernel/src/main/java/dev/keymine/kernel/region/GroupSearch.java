@@ -197,19 +197,32 @@ final class GroupSearch {
       searchGroup(
           combineRows(
               new Group(
-                  child, 0, branchCount, group.start(), group.end(), constants, 0, group.newEnd(), 0)));
+                  child,
+                  0,
+                  branchCount,
+                  group.start(),
+                  group.end(),
+                  constants,
+                  0,
+                  group.newEnd(),
+                  0)));
     }
   }
 
   /** Returns the group that has just been scanned or, if it has few partners, fewer of its rows. */
   private Group combineRows(Group group) {
     int partnerCount = scan.getPartnerCount();
-    if (group.getSize() < MIN_COMBINED_SIZE || partnerCount < MIN_COMBINED_PARTNER_COUNT || !hasFewPartners(group)) {
+    if (group.getSize() < MIN_COMBINED_SIZE
+        || partnerCount < MIN_COMBINED_PARTNER_COUNT
+        || !hasFewPartners(group)) {
       return group;
     }
     scan.movePartners();
     ColumnSet columns = group.node().plan.region().allowed().union(round.task.region().excluded());
-    combiner = combiner == null ? new RowCombiner(round.alignedComparator, round.budget.limits()) : combiner;
+    combiner =
+        combiner == null
+            ? new RowCombiner(round.alignedComparator, round.budget.limits())
+            : combiner;
     Group combined =
         combiner.combineRows(
             records,
@@ -328,8 +341,10 @@ final class GroupSearch {
     scan.movePartners();
     screener = screener == null ? new GroupScreener(round, filter) : screener;
     double cost = GroupMethod.estimateScreenCost(screen, group.getSize(), scan.getPartnerCount());
-    long maxPassCount = (long) (round.budget.limits().screenOverrunFactor() * (cost + SPLIT_PLANNING_COST));
-    if (!screener.screenGroup(screen, records, stack.rows, group, scan.getPartnerCount(), maxPassCount)) {
+    long maxPassCount =
+        (long) (round.budget.limits().screenOverrunFactor() * (cost + SPLIT_PLANNING_COST));
+    if (!screener.screenGroup(
+        screen, records, stack.rows, group, scan.getPartnerCount(), maxPassCount)) {
       pushBranches(group);
       return;
     }

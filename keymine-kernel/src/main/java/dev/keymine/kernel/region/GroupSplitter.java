@@ -88,7 +88,8 @@ final class GroupSplitter {
   void splitGroup(
       RecordArray records, GroupStack stack, Group whole, PlanNode target, boolean needsOldPairs) {
     splitCount += whole.getSize();
-    int partnerCount = needsOldPairs ? copyPartners(records, stack, whole) : stack.copyNewRows(whole, groupRows);
+    int partnerCount =
+        needsOldPairs ? copyPartners(records, stack, whole) : stack.copyNewRows(whole, groupRows);
     if (partnerCount == 0) {
       return;
     }
@@ -198,8 +199,8 @@ final class GroupSplitter {
   }
 
   /**
-   * Moves the partners that differ from the other rows on an RHS of the first branch to the start of
-   * {@code group} and copies them to {@link #groupRows}. Returns their number, or -1 if unknown.
+   * Moves the partners that differ from the other rows on an RHS of the first branch to the start
+   * of {@code group} and copies them to {@link #groupRows}. Returns their number, or -1 if unknown.
    */
   private int copyPartners(RecordArray records, GroupStack stack, Group group) {
     if (group.partnerCount() == 0 || group.partnerCount() >= codes.length) {
@@ -231,10 +232,11 @@ final class GroupSplitter {
   }
 
   /**
-   * Copies the {@code partnerCount} rows in {@link #groupRows} behind {@code group}, followed by the
-   * rows that share a slot with one of them, and are not among them.
+   * Copies the {@code partnerCount} rows in {@link #groupRows} behind {@code group}, followed by
+   * the rows that share a slot with one of them, and are not among them.
    */
-  private Group selectPartnerValues(RecordArray records, GroupStack stack, Group group, int partnerCount) {
+  private Group selectPartnerValues(
+      RecordArray records, GroupStack stack, Group group, int partnerCount) {
     int column = group.getBranch().column();
     int slotBits = countSlotBits(partnerCount);
     long multiplier = chooseMultiplier(records, column, slotBits);
@@ -247,13 +249,16 @@ final class GroupSplitter {
     System.arraycopy(groupRows, 0, rows, group.end(), partnerCount);
     int end = group.end() + partnerCount;
     int lastNewRow = group.newEnd() - 1;
-    for (int start = group.start() + (group.newEnd() == 0 ? partnerCount : 0); start < group.end(); start += codes.length) {
+    for (int start = group.start() + (group.newEnd() == 0 ? partnerCount : 0);
+        start < group.end();
+        start += codes.length) {
       int count = Math.min(codes.length, group.end() - start);
       records.readCodes(rows, start, count, column, codes);
       for (int i = 0; i < count; i++) {
         int row = rows[start + i];
         rows[end] = row;
-        end += partnerSlots[(int) ((codes[i] * multiplier) >>> -slotBits)] & (lastNewRow - row) >>> 31;
+        end +=
+            partnerSlots[(int) ((codes[i] * multiplier) >>> -slotBits)] & (lastNewRow - row) >>> 31;
       }
     }
     for (int i = 0; i < partnerCount; i++) {

@@ -63,17 +63,29 @@ final class GroupStack {
 
     /** Returns some of the rows, copied to another range, for only the first branch. */
     Group createPiece(int from, int to, int equalBits) {
-      return new Group(node, branchIndex, branchIndex + 1, from, to, constants, equalBits, newEnd, 0);
+      return new Group(
+          node, branchIndex, branchIndex + 1, from, to, constants, equalBits, newEnd, 0);
     }
 
-    /** Returns the rows from {@code from} to {@code to}, which start with {@code count} partners. */
+    /**
+     * Returns the rows from {@code from} to {@code to}, which start with {@code count} partners.
+     */
     Group selectRows(int from, int to, int count) {
-      return new Group(node, branchIndex, endBranchIndex, from, to, constants, shift, newEnd, count);
+      return new Group(
+          node, branchIndex, endBranchIndex, from, to, constants, shift, newEnd, count);
     }
 
     private Group moveRows(int from, int movedNewEnd) {
       return new Group(
-          node, branchIndex, endBranchIndex, from, from + getSize(), constants, shift, movedNewEnd, partnerCount);
+          node,
+          branchIndex,
+          endBranchIndex,
+          from,
+          from + getSize(),
+          constants,
+          shift,
+          movedNewEnd,
+          partnerCount);
     }
 
     private long estimateWork() {

@@ -172,7 +172,11 @@ record RoundBudget(
         setBytes * (SHARED_WITNESS_COPIES + WITNESS_COPIES_PER_THREAD * threadCount);
     return new RoundBudget(
         new RoundLimits(
-            chunkRowCount, limits.maxPairedGroupSize(), limits.planCost(), limits.forcesScreens(), limits.screenOverrunFactor()),
+            chunkRowCount,
+            limits.maxPairedGroupSize(),
+            limits.planCost(),
+            limits.forcesScreens(),
+            limits.screenOverrunFactor()),
         threadCount,
         treeBytes,
         treeBytes / 2 / (setBytes + Long.BYTES),

@@ -12,11 +12,16 @@ package dev.keymine.kernel.region;
  *     this many times the estimate
  */
 public record RoundLimits(
-    int chunkRowCount, int maxPairedGroupSize, int planCost, boolean forcesScreens, int screenOverrunFactor) {
+    int chunkRowCount,
+    int maxPairedGroupSize,
+    int planCost,
+    boolean forcesScreens,
+    int screenOverrunFactor) {
   public static final RoundLimits DEFAULT =
       new RoundLimits(8192, 7, 4096, /* forcesScreens= */ false);
 
-  public RoundLimits(int chunkRowCount, int maxPairedGroupSize, int planCost, boolean forcesScreens) {
+  public RoundLimits(
+      int chunkRowCount, int maxPairedGroupSize, int planCost, boolean forcesScreens) {
     this(chunkRowCount, maxPairedGroupSize, planCost, forcesScreens, 2);
   }
 }

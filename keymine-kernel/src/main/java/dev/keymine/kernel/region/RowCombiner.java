@@ -7,9 +7,9 @@ import java.util.Arrays;
 
 /**
  * One thread's reduction of groups with few partners. Of the other rows, it keeps one for each
- * <em>signature</em>: the codes of the allowed columns and of those that the task excludes, with one
- * code for all that no partner has. Rows with one signature agree with each partner on the same of
- * those columns. On sparse columns, a group of any size has few signatures.
+ * <em>signature</em>: the codes of the allowed columns and of those that the task excludes, with
+ * one code for all that no partner has. Rows with one signature agree with each partner on the same
+ * of those columns. On sparse columns, a group of any size has few signatures.
  *
  * <p>The kept row may agree with a partner on an earlier branch, although a dropped one does not.
  * That branch then finds an agree set that contains the dropped pair's.
@@ -20,7 +20,9 @@ final class RowCombiner {
 
   private static final int BATCH_SIZE = 256;
 
-  /** A column's filter has 32 to 64 bits for each partner, within half the cache's words for all. */
+  /**
+   * A column's filter has 32 to 64 bits for each partner, within half the cache's words for all.
+   */
   private static final int SPARE_FILTER_BITS = 5;
 
   /** The share of the rows after which the combiner ends, unless it drops most of them. */
@@ -93,7 +95,10 @@ final class RowCombiner {
       int keptCount = copyNewRows(rows, start, count, slotBits, end);
       end += keptCount;
       workCount += (long) (count * (ROW_COST + COLUMN_COST * varyingColumns.length));
-      if (start <= pilotEnd && pilotEnd < start + count && keptCount > count / 2 && start + count < group.end()) {
+      if (start <= pilotEnd
+          && pilotEnd < start + count
+          && keptCount > count / 2
+          && start + count < group.end()) {
         return group;
       }
     }
@@ -103,7 +108,10 @@ final class RowCombiner {
   private void createFilters(RecordArray records, int[] rows, int start, int partnerCount) {
     int maxBitCount = maxCacheWordCount / 2 * Long.SIZE / Math.max(1, varyingColumns.length);
     filterBits =
-        Math.clamp(Math.getExponent((double) maxBitCount), 6, SPARE_FILTER_BITS + 1 + Math.getExponent((double) partnerCount));
+        Math.clamp(
+            Math.getExponent((double) maxBitCount),
+            6,
+            SPARE_FILTER_BITS + 1 + Math.getExponent((double) partnerCount));
     int wordCount = varyingColumns.length << filterBits >>> 6;
     filters = clearWords(filters, wordCount);
     for (int offset = 0; offset < partnerCount; offset += BATCH_SIZE) {
@@ -119,7 +127,7 @@ final class RowCombiner {
   }
 
   private static int findFilterBit(int columnIndex, long code, int filterBits) {
-    return columnIndex << filterBits | (int) (code * Hashes.MULTIPLIER >>> -filterBits);
+    return (columnIndex << filterBits) | (int) ((code * Hashes.MULTIPLIER) >>> -filterBits);
   }
 
   /** Sizes the signatures and the cache, and returns the bits of a slot's index. */
@@ -135,14 +143,19 @@ final class RowCombiner {
       signatures[signatures.length - 1] = new long[BATCH_SIZE];
     }
     int slotBits =
-        Math.max(1, Math.getExponent((double) Math.min(2L * rowCount, maxCacheWordCount / signatureWordCount)));
+        Math.max(
+            1,
+            Math.getExponent(
+                (double) Math.min(2L * rowCount, maxCacheWordCount / signatureWordCount)));
     cache = clearWords(cache, signatureWordCount << slotBits);
     return slotBits;
   }
 
   /** Returns the first position from {@code position} on at which a field is within one word. */
   private static int alignField(int position, int bitCount) {
-    return position % Long.SIZE + bitCount > Long.SIZE ? (position | (Long.SIZE - 1)) + 1 : position;
+    return position % Long.SIZE + bitCount > Long.SIZE
+        ? (position | (Long.SIZE - 1)) + 1
+        : position;
   }
 
   private static long[] clearWords(long[] words, int count) {

@@ -108,10 +108,12 @@ class LargeGroupTest {
   }
 
   private void assertFindsMaximalSets(RandomStream stream, List<ColumnSet> knownSets) {
-    assertFindsMaximalSets(stream, knownSets, new RoundLimits(8192, 7, 1, /* forcesScreens= */ false));
+    assertFindsMaximalSets(
+        stream, knownSets, new RoundLimits(8192, 7, 1, /* forcesScreens= */ false));
   }
 
-  private void assertFindsMaximalSets(RandomStream stream, List<ColumnSet> knownSets, RoundLimits limits) {
+  private void assertFindsMaximalSets(
+      RandomStream stream, List<ColumnSet> knownSets, RoundLimits limits) {
     ColumnSet route = stream.empty.with(ROUTE_COLUMN);
     ColumnSet rhs = stream.empty.with(RHS_COLUMN);
     ColumnSet excluded = stream.empty.with(EXCLUDED_COLUMN);
@@ -126,12 +128,7 @@ class LargeGroupTest {
     RoundResult result =
         RegionRound.searchPartitions(
             kernels,
-            stream.createTask(
-                region,
-                route,
-                knownSets,
-                Integer.MAX_VALUE,
-                limits),
+            stream.createTask(region, route, knownSets, Integer.MAX_VALUE, limits),
             new long[][] {stream.packRecords(stream.rows)},
             new boolean[1],
             new CountingMemory(1L << 32),

@@ -71,7 +71,8 @@ final class RandomStream {
   void makeSparse(ColumnSet rhs) {
     for (int column = 1; column <= columnCount; column++) {
       long usualCode = rows.getFirst()[column];
-      double otherShare = random.nextDouble(rhs.contains(column) ? 0.1 : Math.min(1, 5.0 / columnCount));
+      double otherShare =
+          random.nextDouble(rhs.contains(column) ? 0.1 : Math.min(1, 5.0 / columnCount));
       for (long[] row : rows) {
         row[column] = random.nextDouble() < otherShare ? row[column] : usualCode;
       }

@@ -77,8 +77,7 @@ class SearchKernelTest {
       SplittableRandom random = stream.random;
       ColumnSet route = stream.drawSet(1 + seed % 2);
       PairRegion drawn = drawRegion(stream, route);
-      PairRegion region =
-          sparse ? drawn.removeRhs(drawn.rhs().minus(stream.drawSet(6))) : drawn;
+      PairRegion region = sparse ? drawn.removeRhs(drawn.rhs().minus(stream.drawSet(6))) : drawn;
       if (sparse) {
         stream.makeSparse(region.rhs());
       }
@@ -135,7 +134,9 @@ class SearchKernelTest {
         }
       }
     }
-    assertThat(checkedRoundCount).as("finished partitions with pairs").isGreaterThan(sparse ? seedCount / 2 : seedCount);
+    assertThat(checkedRoundCount)
+        .as("finished partitions with pairs")
+        .isGreaterThan(sparse ? seedCount / 2 : seedCount);
     assertThat(checkedNullModes).as("values of nullsDistinct").hasSize(2);
   }
 

@@ -206,7 +206,8 @@ public final class BasisSearch {
     double unreliableWork =
         witnesses.isSuspended() ? (1 - WEAK_COVER_SHARE) * costs.estimateReducerWork() : 0;
     double work =
-        (budget.getRemainingWork() + BUDGET_SHARE * (costs.estimatePlanningWork(candidates) - unreliableWork))
+        (budget.getRemainingWork()
+                + BUDGET_SHARE * (costs.estimatePlanningWork(candidates) - unreliableWork))
             * job.rowCount
             / (job.rowCount + CHECK_OVERHEAD_ROW_COUNT);
     return heldShare * heldShare * work * CostModel.NARROW_BYTES_PER_WORK;
