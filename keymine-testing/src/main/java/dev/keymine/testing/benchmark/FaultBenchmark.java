@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -62,6 +62,9 @@ public final class FaultBenchmark implements Callable<Integer> {
   List<FaultScenario> scenarios =
       List.of(FaultScenario.values()).subList(1, FaultScenario.values().length);
 
+  @ArgGroup(exclusive = false)
+  @Nullable Baseline baseline;
+
   @Option(names = "--timeout", paramLabel = "SECONDS", description = "The timeout of each job.")
   long timeoutSeconds = 3600;
 
@@ -84,6 +87,19 @@ public final class FaultBenchmark implements Callable<Integer> {
   List<String> jobOptions = new ArrayList<>();
 
   private final Path checkout;
+
+  /** The job without faults. */
+  static final class Baseline {
+    @Option(
+        names = "--baseline-seconds",
+        required = true,
+        paramLabel = "SECONDS",
+        description = "Skip the job without faults, which took this long in an earlier call.")
+    double seconds;
+
+    @Option(names = "--baseline-checksum", required = true, paramLabel = "HEX", description = "Of that job.")
+    @Nullable String checksum;
+  }
 
   public FaultBenchmark(Path checkout) {
     this.checkout = checkout;
@@ -110,15 +126,17 @@ public final class FaultBenchmark implements Callable<Integer> {
             new Launcher(script, Map.of(), Duration.ofSeconds(timeoutSeconds)),
             "parquet",
             List.of("--shards=" + workerCount));
-    FaultRun.Outcome baseline = runScenario(cache, FaultScenario.NONE, null);
+    if (baseline == null) {
+      runScenario(cache, FaultScenario.NONE);
+    }
     for (FaultScenario scenario : scenarios) {
-      runScenario(cache, scenario, baseline);
+      runScenario(cache, scenario);
     }
     return 0;
   }
 
-  private FaultRun.Outcome runScenario(
-      TableCache cache, FaultScenario scenario, FaultRun.@Nullable Outcome baseline)
+  /** The first job becomes the baseline, unless there is one. */
+  private void runScenario(TableCache cache, FaultScenario scenario)
       throws IOException, InterruptedException {
     Path tableDirectory =
         new WarehouseTable("natural", rowCount, schemaSeed).ensureGenerated(cache);
@@ -141,24 +159,28 @@ public final class FaultBenchmark implements Callable<Integer> {
       List<String> options = new ArrayList<>(jobOptions);
       options.add("--timeout=" + timeoutSeconds + "s");
       run.startJob(options);
-      scenario.injectFaults(run, baseline == null ? 0 : baseline.seconds());
+      scenario.injectFaults(run, baseline == null ? 0 : baseline.seconds);
       outcome = run.finishJob();
     }
-    reportOutcome(outcome, Objects.requireNonNullElse(baseline, outcome));
+    if (baseline == null) {
+      baseline = new Baseline();
+      baseline.seconds = outcome.seconds();
+      baseline.checksum = outcome.job().findString("result_checksum");
+    }
+    reportOutcome(outcome, baseline);
     if (!keepRunDirectory) {
       FileUtils.deleteDirectory(directory.toFile());
     }
-    return outcome;
   }
 
-  private static void reportOutcome(FaultRun.Outcome outcome, FaultRun.Outcome baseline) {
+  private static void reportOutcome(FaultRun.Outcome outcome, Baseline baseline) {
     String checksum = outcome.job().findString("result_checksum");
     System.out.printf(
         Locale.ROOT,
         "  %s in %.1f s (%.2fx), held for %.1f s; two copies at %.1f s, three at %.1f s; checksum %s%n",
         outcome.job().getString("state"),
         outcome.seconds(),
-        outcome.seconds() / baseline.seconds(),
+        outcome.seconds() / baseline.seconds,
         outcome.heldSeconds(),
         outcome.redundantSeconds(),
         outcome.doublyRedundantSeconds(),
@@ -166,7 +188,7 @@ public final class FaultBenchmark implements Callable<Integer> {
     System.out.println("  " + outcome.estimates().describeErrors(outcome.seconds()));
     if (checksum == null
         || "timeout".equals(outcome.job().get("reason"))
-        || !checksum.equals(baseline.job().findString("result_checksum"))) {
+        || !checksum.equals(baseline.checksum)) {
       throw new IllegalStateException(
           "The job is unfinished, or differs from the one without faults: "
               + outcome.job().format());
