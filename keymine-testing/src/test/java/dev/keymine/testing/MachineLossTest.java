@@ -454,16 +454,19 @@ class MachineLossTest {
   }
 
   @Test
-  void holdsTheJobIfACopyIsDamagedOnDisk() throws IOException {
+  void holdsTheJobIfAllCopiesAreDamagedOnDisk() throws IOException {
     try (Scenario scenario = new Scenario(root, 4)) {
       Snapshot snapshot = scenario.createSnapshot(table, 1);
       CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
-      scenario.waitUntilRedundant(snapshot, snapshot.countRows());
-      for (Path file : scenario.cluster.listCacheFiles(getWorkerId(1))) {
-        if (file.toString().endsWith(StoredSegment.SUFFIX)) {
-          byte[] content = Files.readAllBytes(file);
-          content[0] ^= 1;
-          Files.write(file, content);
+      // Otherwise an intact third copy may follow.
+      scenario.waitUntilRedundant(snapshot, snapshot.countRows(), 2);
+      for (String workerId : scenario.liveIds) {
+        for (Path file : scenario.cluster.listCacheFiles(workerId)) {
+          if (file.toString().endsWith(StoredSegment.SUFFIX)) {
+            byte[] content = Files.readAllBytes(file);
+            content[0] ^= 1;
+            Files.write(file, content);
+          }
         }
       }
 
@@ -555,11 +558,13 @@ class MachineLossTest {
             }
             return scenario.cluster.network.deliverMessage(message);
           };
-      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
+      // The first stages then have tasks left when the rows move.
+      SearchConfig config = NearMissTable.createSearchConfig(SearchConfig.ShuffleMode.WIDE, /* maxWaveBytes= */ 128);
+      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, config);
       scenario.waitUntilRedundant(snapshot, snapshot.countRows());
       scenario.resumeSearch();
 
-      assertThat(assertExact(job, table)).doesNotContainKey("retries");
+      assertThat(assertExact(job, table)).doesNotContainKey("retries").containsKey("relieved_stages");
       Map<String, Long> stageCounts =
           scenario.sendMessages.stream()
               .collect(Collectors.groupingBy(Message::targetId, Collectors.counting()));
