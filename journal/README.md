@@ -79,6 +79,8 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [long-jobs](long-jobs.md) | Surviving the loss of a machine during a long job |
 | | [checkpoint-log](checkpoint-log.md) | Progress in a replicated log, the estimate of the rest, and a cover beyond the heap |
 | | [machines-come-and-go](machines-come-and-go.md) | Early third copies, the hand-over after SIGTERM, and new workers |
+| | [slow-holders](slow-holders.md) | Finding a slow holder by its slices, and what faults cost with a core for each worker |
+| | [time-left](time-left.md) | The estimate of the remaining time, timeouts that keep their levels, and results that fit no disk |
 | | [versions](versions.md) | What identifies a build, and what is reused within it |
 | | [snapshot-identity](snapshot-identity.md) | Answering for the right, whole snapshot |
 | | [explicit-series](explicit-series.md) | The baseline of `row_count_change`, and its migration |

@@ -15,6 +15,5 @@ The same follows from a failure within the delay, and from a cover that is too l
 
 **Cost.** Such a job ends later, by up to five small listings.
 
-**Left.** A job that reaches its timeout during the listing of such a cover keeps only the levels that it had before.
-`OversizedSearchTest.keepsTheLowLevelsAtATimeoutInTheListingOfAPackedCover` is the expected failure, for a cover that is too large for the second listing to start. It has level 1, and level 6 on a larger driver.
-It resumes from a checkpoint, because a search on so small a driver sometimes ends with `result_too_large`.
+**The timeout.** A job that reached its timeout during the listing of such a cover kept only the levels that it had before. A listing now [gives way to single levels](time-left.md#timeouts) if it is estimated to be too slow.
+The expected failure let its clock jump from the start to the timeout, which leaves no time for any level. `OversizedSearchTest.listsSingleLevelsOfAPackedCoverUntilItsTimeout` replaces it, with a clock that stops halfway.

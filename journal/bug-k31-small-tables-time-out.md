@@ -1,4 +1,4 @@
-# K31: some small tables time out (one of three is open)
+# K31: some small tables time out
 
 **Found by** the benchmark of shapes; see [maximal-witnesses.md](maximal-witnesses.md).
 
@@ -12,4 +12,4 @@ Single runs of `keymine profile` with seed 1, two processors and a heap of 3 GB,
 
 **Cause.** The time follows the result, not the rows. `events` has over 5 trillion dependencies, so it cannot complete. Its fault is that of [K29](bug-k29-oversized-searches.md): without a timeout, nothing ends it early.
 
-**Test.** `OversizedSearchTest.endsBeforeItsTimeoutOnTheEventsShape`, an expected failure.
+**Test.** `OversizedSearchTest.endsWithoutATimeoutOnTheEventsShape`. With [the estimate of the result](time-left.md#a-result-that-fits-no-disk), the job ends by itself.

@@ -80,3 +80,17 @@ Two limits bound at nearly the same size, about 0.03 sets for each byte of heap:
 - A task that runs for minutes is saved only when it ends, and so is a pivot of a table that one reducer holds. Their agree sets are saved sooner if several reducers share the region.
 - A new driver sends the whole cover to the holders again, since its runs have new ids. It does not resend the enumeration's output.
 - Nothing here was measured on more than five workers, and the spilling of the driver's cover ran only in tests.
+
+## What a new driver repeated
+
+| Step | Cost | Now |
+|---|---|---|
+| The real rules | 45 s with the seed, on 32 machines | In the log |
+| Witnesses, probes and near rules, if a pass had started but finished nothing | Not measured alone | Two flags in the log. No item relies on them |
+| Listing the restored levels before the first pivot | 7 and 8 s, on 16 cold workers | Beside the pivots. Not timed again |
+| The sample, and reading the log | 9 s on restarted workers, 2 to 3 s on warm ones | Unchanged |
+| A bounded pass beside the pivots | Its levels came 21 s later, and the job 5 s | Unchanged. Its cover is a fork, which would have to be merged for each checkpoint, and the finished pivots already spare it their candidates |
+| The blocks of a heavy value | Not measured | Unchanged. They are a few large tasks that run at once on a large cluster, so saving the finished ones gains little |
+
+A restart of every process at 70% of a job of 184 s cost 33 s before the third row was changed, of which 3 s were the restart itself.
+[time-left](time-left.md) replaces the estimate above.

@@ -190,6 +190,10 @@ class MachineLossTest {
       cluster.killWorker(workerId);
     }
 
+    long countStages(String holderId) {
+      return sendMessages.stream().filter(message -> message.targetId().equals(holderId)).count();
+    }
+
     void resumeSearch() {
       resumed.complete(true);
     }
@@ -539,11 +543,7 @@ class MachineLossTest {
       scenario.resumeSearch();
 
       assertThat(assertExact(job, table)).doesNotContainKey("retries");
-      long waveCount =
-          scenario.sendMessages.stream()
-              .filter(message -> message.targetId().equals(DRIVER_ID))
-              .count();
-      assertThat(slowSendCount.longValue()).isBetween(1L, waveCount / 3);
+      assertThat(slowSendCount.longValue()).isBetween(1L, scenario.countStages(DRIVER_ID) / 3);
     }
   }
 
@@ -559,16 +559,17 @@ class MachineLossTest {
             return scenario.cluster.network.deliverMessage(message);
           };
       // The first stages then have tasks left when the rows move.
-      SearchConfig config = NearMissTable.createSearchConfig(SearchConfig.ShuffleMode.WIDE, /* maxWaveBytes= */ 128);
+      SearchConfig config =
+          NearMissTable.createSearchConfig(SearchConfig.ShuffleMode.WIDE, /* maxWaveBytes= */ 128);
       CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, config);
       scenario.waitUntilRedundant(snapshot, snapshot.countRows());
       scenario.resumeSearch();
 
-      assertThat(assertExact(job, table)).doesNotContainKey("retries").containsKey("relieved_stages");
-      Map<String, Long> stageCounts =
-          scenario.sendMessages.stream()
-              .collect(Collectors.groupingBy(Message::targetId, Collectors.counting()));
-      assertThat(stageCounts.get(VICTIM_ID)).isBetween(1L, stageCounts.get(DRIVER_ID) * 2 / 3);
+      assertThat(assertExact(job, table))
+          .doesNotContainKey("retries")
+          .containsKey("relieved_stages");
+      assertThat(scenario.countStages(VICTIM_ID))
+          .isBetween(1L, scenario.countStages(DRIVER_ID) * 2 / 3);
     }
   }
 

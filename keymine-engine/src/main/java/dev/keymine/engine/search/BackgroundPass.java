@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -101,8 +102,13 @@ final class BackgroundPass implements AutoCloseable {
       session.statistics.addCount("bands", 1);
       SearchState fork = state.forkState(PairRegion.UNLIMITED, memoryBytes / MEMORY_DIVISOR);
       RoutePacer pacer = new RoutePacer(state, /* isPaced= */ true, level, session.rowCount);
-      task = new BackgroundTask<>(() -> runPass(fork, pacer, level));
+      task = new BackgroundTask<>(() -> runPass(() -> searchLevels(fork, pacer, level)));
     }
+  }
+
+  /** Starts to list the levels up to {@code level}, which an earlier driver has finished. */
+  void startListing(int level) {
+    task = new BackgroundTask<>(() -> runPass(() -> listLevels(level)));
   }
 
   /** Waits until the interrupted pass has ended, and throws any failure that ends the job. */
@@ -125,21 +131,27 @@ final class BackgroundPass implements AutoCloseable {
     stopPass();
   }
 
-  private boolean runPass(SearchState rulesFork, RoutePacer pacer, int level) {
+  private boolean searchLevels(SearchState rulesFork, RoutePacer pacer, int level) {
+    rulesFork.cover.packList(session.compute);
+    rulesFork.cover.getContents().runs().forEach(run -> initialRunIds.add(run.runId()));
+    Shuffler urgent = shuffler.createUrgentShuffler();
+    SearchState fork = rulesFork.forkState(level, memoryBytes / MEMORY_DIVISOR);
+    LevelBoundedSearch search = new LevelBoundedSearch(session, fork, pacer, sample, urgent, level);
+    try (var rules = new BackgroundTask<>(() -> decideNearRules(rulesFork, urgent))) {
+      if (!search.searchLevels(() -> rules.awaitResult().addToState(fork))) {
+        return false;
+      }
+      state.addPackedSets(collectNewSets(fork), /* compacted= */ false);
+      state.updateFinished(finished -> finished.addLevel(level));
+      return listLevels(level);
+    }
+  }
+
+  /** {@code pass} returns whether the listener has got its levels. */
+  private boolean runPass(BooleanSupplier pass) {
     boolean finished = false;
     try {
-      rulesFork.cover.packList(session.compute);
-      rulesFork.cover.getContents().runs().forEach(run -> initialRunIds.add(run.runId()));
-      Shuffler urgent = shuffler.createUrgentShuffler();
-      SearchState fork = rulesFork.forkState(level, memoryBytes / MEMORY_DIVISOR);
-      LevelBoundedSearch search =
-          new LevelBoundedSearch(session, fork, pacer, sample, urgent, level);
-      try (var rules = new BackgroundTask<>(() -> decideNearRules(rulesFork, urgent))) {
-        if (search.searchLevels(() -> rules.awaitResult().addToState(fork))) {
-          storeLevels(fork, level);
-          finished = true;
-        }
-      }
+      finished = pass.getAsBoolean();
     } catch (ResultTooLargeException e) {
       session.log.logDetail(() -> "the background pass exceeds its memory");
     } catch (RuntimeException | Error e) {
@@ -176,12 +188,11 @@ final class BackgroundPass implements AutoCloseable {
     return NegativeCover.concatenateRuns(state.universe.words().length, runs);
   }
 
-  private void storeLevels(SearchState fork, int level) {
-    state.addPackedSets(collectNewSets(fork), /* compacted= */ false);
-    state.updateFinished(finished -> finished.addLevel(level));
+  private boolean listLevels(int level) {
     StoredLevels levels =
         StoredLevels.enumerateItems(
             session, state.space, state.cover.copyCover(), new EnumerationOutput(session, level));
     listener.accept(levels);
+    return true;
   }
 }

@@ -307,13 +307,22 @@ final class LatticeSearch implements AutoCloseable {
     try (BackgroundPass background =
         new BackgroundPass(
             session, searchState, sample, shuffler, memoryBytes, this::adoptInterimLevels)) {
+      // The first pivots of a new driver need not wait for the levels that it has restored.
+      int restoredLevel = searchState.finished.level();
+      boolean listsInBackground =
+          getCheckedLevel() < restoredLevel && restoredLevel < targetLevel && background.isUsable();
+      if (listsInBackground) {
+        background.startListing(restoredLevel);
+      }
       while (!hasReachedTarget()) {
         if (getCheckedLevel() > 1) {
           // The interim result of a bounded pass has the rules.
           rules.awaitRules();
         }
         reportInterimResult();
-        int nextLevel = getCheckedLevel() + 1;
+        int checkedLevel = listsInBackground ? restoredLevel : getCheckedLevel();
+        listsInBackground = false;
+        int nextLevel = checkedLevel + 1;
         int singleLevel = planner.getLevelBound(nextLevel);
         int finishedLevel = searchState.finished.level();
         if (finishedLevel >= nextLevel) {
@@ -325,7 +334,7 @@ final class LatticeSearch implements AutoCloseable {
         }
         SearchPlanner.Pass pass =
             singleLevelReason == null
-                ? planner.planPass(getCheckedLevel(), work, background.isUsable())
+                ? planner.planPass(checkedLevel, work, background.isUsable())
                 : planner.planBoundedPass(nextLevel, singleLevelReason);
         if (timeout == null || pass.level() == singleLevel) {
           searchPass(pass, regions, background);

@@ -24,22 +24,19 @@ final class PassProgress implements RegionScheduler.Listener {
   private static final double USUAL_THREAD_SECONDS_PER_ROW = 6e-6;
 
   /** That figure weighs as much as this many measured pivots. */
-  private static final double PRIOR_PIVOT_COUNT = 3;
-
-  /** The share of the time that all pivots have equally. */
-  private static final double SHUFFLE_SHARE = 0.75;
+  private static final double PRIOR_PIVOT_COUNT = 4;
 
   /**
-   * The rest grows with the groups of the pivots up to this share of them, and then falls with the
-   * number of their branches (journal/checkpoint-log.md).
+   * The first pivots meet a weak cover, and share the workers with a bounded pass. So the remaining
+   * time falls with this power of the remaining pivots (journal/time-left.md).
    */
-  private static final double PEAK_SHARE = 0.55;
+  private static final double REMAINDER_EXPONENT = 1.25;
 
   /** The share of the planned pivots that the growing cover does not make needless. */
-  private static final double NEEDED_SHARE = 0.75;
+  private static final double NEEDED_SHARE = 0.6;
 
   /** The enumeration and the ranking take about this share of the time of a pass. */
-  private static final double TAIL_SHARE = 0.15;
+  private static final double TAIL_SHARE = 0.08;
 
   /** The most that a pivot counts as long as its heavy values are open. */
   private static final double MAX_OPEN_SHARE = 0.95;
@@ -137,7 +134,8 @@ final class PassProgress implements RegionScheduler.Listener {
   private double extrapolateTime(double priorPivotCount) {
     double expectedCount = position + NEEDED_SHARE * (pivotCount - position);
     double finishedShare = estimateTimeShare(position / expectedCount);
-    double measuredShare = finishedShare - estimateTimeShare(initialPosition / expectedCount);
+    double measuredShare =
+        finishedShare - estimateTimeShare(Math.min(initialPosition, position) / expectedCount);
     double passSeconds =
         (elapsedNanos / 1e9 + priorPivotCount * usualPivotSeconds)
             / (measuredShare + priorPivotCount / expectedCount);
@@ -187,10 +185,6 @@ final class PassProgress implements RegionScheduler.Listener {
 
   /** Returns the share of a pass's time that its first {@code pivotShare} of the pivots take. */
   private static double estimateTimeShare(double pivotShare) {
-    double searchShare =
-        pivotShare < PEAK_SHARE
-            ? pivotShare * pivotShare / PEAK_SHARE
-            : 1 - Math.pow(1 - pivotShare, 2) / (1 - PEAK_SHARE);
-    return SHUFFLE_SHARE * pivotShare + (1 - SHUFFLE_SHARE) * searchShare;
+    return 1 - Math.pow(1 - pivotShare, REMAINDER_EXPONENT);
   }
 }

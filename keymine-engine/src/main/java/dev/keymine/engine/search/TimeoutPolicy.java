@@ -21,7 +21,7 @@ final class TimeoutPolicy {
   private static final double TOO_SLOW_FACTOR = 1.5;
 
   /** Before the review, it is only at this factor, since early estimates are less accurate. */
-  private static final double HOPELESS_FACTOR = 4;
+  private static final double HOPELESS_FACTOR = 3;
 
   /**
    * A pass is also too slow if it has no estimate yet, and more pivots than this, which cannot all

@@ -14,7 +14,7 @@ class TimeoutPolicyTest {
       new TimeoutPolicy(clockNanos::get, Duration.ofSeconds(120).toNanos());
 
   @ParameterizedTest
-  @CsvSource({"1000, 40, 0", "400, 40, 40", "-1, 40, 40", "100, 40, 90", "-1, 6, 90"})
+  @CsvSource({"1000, 40, 0", "300, 40, 40", "-1, 40, 40", "100, 40, 90", "-1, 6, 90"})
   void endsAHopelessPassAtOnceAndASlowOneAfterAThird(
       double remainingSeconds, int pivotCount, long expectedSeconds) {
     assertThat(policy.createDeadline(() -> remainingSeconds, pivotCount).getAsLong())

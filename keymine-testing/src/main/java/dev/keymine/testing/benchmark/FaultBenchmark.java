@@ -97,7 +97,11 @@ public final class FaultBenchmark implements Callable<Integer> {
         description = "Skip the job without faults, which took this long in an earlier call.")
     double seconds;
 
-    @Option(names = "--baseline-checksum", required = true, paramLabel = "HEX", description = "Of that job.")
+    @Option(
+        names = "--baseline-checksum",
+        required = true,
+        paramLabel = "HEX",
+        description = "Of that job.")
     @Nullable String checksum;
   }
 

@@ -1,0 +1,47 @@
+# Slow holders
+
+## Problem
+
+A worker's speed was measured only in scans, which send nothing. Two things in the trace of a run on 200 machines showed that this was wrong in both directions.
+
+- One host took 90% of a holder's CPU time for 20 s. Every task needs a slice of every holder, so nearly all reducers waited, although two other workers had its rows.
+- In the late pivots, up to 86 of the 200 workers counted as slow, and about half of their rows moved. A scan waits for the threads that search, so it mostly measured who had a large task.
+
+## Design
+
+| Decision | Reason |
+|---|---|
+| A reducer reports the bytes and the time of each slice | That is the delay that matters, whether the processor or the link causes it |
+| The pulls of 2 s count as one step | With one step for each task, 200 concurrent tasks would age the average 200 times too fast |
+| A small slice may take as long as the median one | Otherwise the fixed latency makes a new worker slow for good |
+| A slow worker must be on time for its size | Otherwise it looks healthy as soon as it has lost its rows |
+| The limit is relative to the slowest worker but a fifth | If many are slow, they are busy |
+| An open stage is packed again once over half of a slow holder's rows have moved | Up to eight stages are open, and would each run at its pace |
+
+Not built: racing each pull against a copy. A copy has no sorted run of the stage, so it would first have to pack one, which took about 2 s at full size. Packing again does the same once for all tasks.
+It reacts after one step of pulls and one round of the copier, so up to about 10 s are still lost. No run on separate machines has shown that path yet.
+
+## Measurements
+
+16 workers with one pinned core each, `natural` seed 8801, single runs. The slow link has 6.9 MB/s each way.
+
+| Rows | Build | No faults | A worker at 1/4 | A slow link |
+|---|---|---|---|---|
+| 4 million | Scans only | 80.7 s | 89.5 s | 80.7 s |
+| 4 million | With the times of pulls, but without the last two decisions | 82.7 s | 95.4 s | 79.0 s |
+| 18 million | All | 151 s (first job) | 159 s | 162 s |
+| 30 million | All | 184 s | 219 s | |
+
+**The times of pulls gained nothing here.** Both builds found the slow link by the same scan at 14 s, probably because a scan's replies queued behind the copies. Our guess that the slices of a slow holder cause the cost was wrong for a worker that is slow from the start.
+Without faults, the earlier rule took three or more workers for slow, and the new one at most one; on 32 machines whose hosts took CPU time, up to five.
+
+The cost lies before the rows have copies:
+
+| 30 million rows | Encoding | Seed, level 1 and rules | Until the first pivot | Pivots | Listing and ranking |
+|---|---|---|---|---|---|
+| No faults | 5 s | 15 s | 9 s | 142 s | 13 s |
+| A worker at 1/4 | 17 s | 37 s | 10 s | 140 s | 15 s |
+
+Only that worker has its files, and until its copies exist, at 29 s, only it has its codes. Reaching 15% needs either a shorter start, or copies that leave a slow worker before level 1 takes its core.
+
+**A wrong baseline.** The first job on a fresh virtual machine took 151 s, and a later one that lost a worker 128 s. We suspect the first touch of its memory. The runs of 30 million rows follow a step that touches it, and the ratios of the others are too low by up to a fifth.
