@@ -10,7 +10,7 @@
 | A holder has only an index | Sorted runs, which hold row numbers if the row-major copy fits, and else records | One code path serves every record kind and the spill. With records, packing took 13% of the CPU time on 32 machines; with the copy, 2.3% |
 | A replicated log for each pivot orders the sets | The cover stays on the driver. A *feed* for each region goes to the reducers in a tree, and reports are acknowledged by index | A reducer reads only sets that the cover has, so [one log for the job](checkpoint-log.md) can be written in the background |
 | Idle workers take branches of a large group | Not built | |
-| Fingerprint shuffles become stages | They still use `WaveScheduler` | |
+| Fingerprint shuffles become stages | They still use `WaveScheduler` | [Their second pull depends on the first](gathered-tables.md#narrow-shuffles-stay-in-waves) |
 
 ## On 32 machines
 

@@ -89,6 +89,24 @@ Two more causes showed there:
 - A JVM without C2 spent 7 CPU seconds on trials of the vector kernel, which it cannot win. It now keeps the scalar one.
 - 250 workers enumerated the result of a `natural` table. For their replies to fit the driver, the regions shrank to 31,000 items, and the job ended `out_of_memory` on pools of 31 MiB. The regions now keep their size, and small pools use 40 workers. That completed on pools of 50 MiB.
 
+## Ten times the rows for each GB
+
+The target of 1.5 times is missed, and nothing was changed for it. These are single runs of `natural` seed 9104 in the model, on a heavily loaded machine.
+
+| Rows, workers | Pool | Outcome |
+|---|---|---|
+| 4 million, 1 | 1,550 MiB | 420 CPU seconds; the 17 pivots ended after 100 s |
+| | 156 MiB | Stopped at 13 pivots after 224 s |
+| 4 million, 2 | 78 MiB | Stopped at 9 of 18 pivots after 730 CPU seconds |
+| 1 million, 1 | 600 MiB | 179 CPU seconds |
+| | 60 MiB | Stopped after 420 s, against 137 s |
+| | 60 MiB, with 1/12 of it for a round's plans instead of 1/48 | 494 CPU seconds, in 398 s, of which the enumeration took 231 s instead of 75 s |
+
+**We had expected spilled rows to be the cost.** In the profile of the third run, packing and reading codes had under 10%. Planning had 28%, and the selection of agree sets 15%. A round's tree of plans gets 1/48 of the pool,
+which is 1.6 MB there, and is replaced when it exceeds that. Rounds were also refused their memory beside the sets of three regions. And a cover whose index does not fit is enumerated from disk.
+So the agree sets set the cost, and they grow far more slowly than the rows: a table of full size may suffer less. Next: let a round's plans borrow free memory, and run fewer regions at once when their sets fill the pool.
+Runs with one and two regions at once were made, but the machine's load made them unusable.
+
 ## Narrow shuffles stay in waves
 
 They were to become stages, and did not, by reasoning only:
