@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.lattice.RealRule;
+import dev.keymine.lattice.RealRules;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +15,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +110,28 @@ class RealRulesTest {
         .map(rule -> Arrays.toString(rule.lhs()) + (rule.isKey() ? "" : ">" + rule.rhs()))
         .containsExactlyInAnyOrder("[0, 1, 2, 3]", "[0]>4", "[1, 2]>5", "[2, 3, 4]>6");
     RuleAssertions.assertExactCounts(rules, table);
+  }
+
+  /** Over 30,000 sets of six columns have enough values to be a key. */
+  @Test
+  void endsTheSearchForALongKeyAtItsBudget() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    int columnCount = 24;
+    List<List<String>> rows =
+        Stream.generate(
+                () ->
+                    IntStream.range(0, columnCount)
+                        // The last column has many values, although most pairs agree on it.
+                        .map(column -> column < columnCount - 1 ? random.nextInt(2) : random.nextInt(5) == 0 ? random.nextInt(1000) : 0)
+                        .mapToObj(Integer::toString)
+                        .toList())
+            .limit(10_000)
+            .toList();
+    RealRules rules =
+        Objects.requireNonNull(profileTable(new RandomTable(columnCount, rows), 1, 6).rules());
+
+    assertThat(rules.rules()).isEmpty();
+    assertThat(rules.truncated()).isTrue();
   }
 
   private static int drawValue(int valueCount, int... arguments) {

@@ -37,6 +37,7 @@ final class CompositeScreen {
   private static final int MIN_KEY_COST = 256;
 
   private static final int REFUTING_PAIR_COUNT = 32;
+  private static final int PREFIX_COST = 32;
 
   /**
    * The value counts of a key's columns, which are estimates, multiply to this share of its rows.
@@ -61,11 +62,15 @@ final class CompositeScreen {
   /** By rank, the column's values, divided by its share of the rows without a NULL. */
   private final double[] capacities;
 
-  private final double maxCapacity;
+  /** By rank, the highest capacity of a later one. */
+  private final double[] laterCapacities;
+
   private final Subset[] singleSubsets;
 
   /** By the lower and the higher rank; null if no larger LHS contains the two. */
   private final @Nullable Subset[][] pairSubsets;
+
+  private boolean hasOmittedKeys;
 
   /** One or two columns, and what they are known to determine. */
   private record Subset(LhsScreen.Outcome outcome, ColumnSet closure) {}
@@ -73,6 +78,34 @@ final class CompositeScreen {
   private interface LhsVisitor {
     /** {@code pairCount} estimates the pairs that agree. Returns whether to continue. */
     boolean visitLhs(int[] ranks, double pairCount, boolean mayBeKey);
+
+    /** Is called for each set on the way, also if it leads to no LHS. Returns whether to continue. */
+    default boolean visitPrefix() {
+      return true;
+    }
+  }
+
+  /** Adds up the cost of a level of keys, and stops at its budget. */
+  private static final class KeyCost implements LhsVisitor {
+    private final int rowCount;
+    private double remainingBudget;
+
+    KeyCost(int rowCount, long budget) {
+      this.rowCount = rowCount;
+      remainingBudget = (double) budget;
+    }
+
+    @Override
+    public boolean visitLhs(int[] ranks, double pairCount, boolean mayBeKey) {
+      remainingBudget -= MIN_KEY_COST + rowCount * Math.min(1, REFUTING_PAIR_COUNT / pairCount);
+      return remainingBudget >= 0;
+    }
+
+    @Override
+    public boolean visitPrefix() {
+      remainingBudget -= PREFIX_COST;
+      return remainingBudget >= 0;
+    }
   }
 
   /**
@@ -114,7 +147,10 @@ final class CompositeScreen {
       singleSubsets[rank] =
           new Subset(singles.getOutcome(column), rules.computeClosure(judge.emptySet.with(column)));
     }
-    maxCapacity = Arrays.stream(capacities).max().orElse(0);
+    laterCapacities = new double[columns.length];
+    for (int rank = columns.length - 2; rank >= 0; rank--) {
+      laterCapacities[rank] = Math.max(capacities[rank + 1], laterCapacities[rank + 1]);
+    }
     pairSubsets = new Subset[columns.length][columns.length];
   }
 
@@ -142,6 +178,11 @@ final class CompositeScreen {
             () -> new ExtensionScreen(judge, singles, rows.getRowCount(), lhsSize),
             (screen, rank) -> screenColumn(level, rank, rows, screen, candidates.get(rank)));
     return candidates.stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns whether a level of keys alone has exceeded its budget. */
+  boolean hasOmittedKeys() {
+    return hasOmittedKeys;
   }
 
   /** Fills {@link #pairSubsets}, unless their rates take too much memory. */
@@ -185,16 +226,11 @@ final class CompositeScreen {
     double minPairCount = Evidence.computeThreshold(judge.columnCount, size);
     do {
       Level level = new Level(size, false, minPairCount);
-      double[] cost = {0};
-      LhsVisitor addCost =
-          (_, pairCount, _) -> {
-            cost[0] += MIN_KEY_COST + rowCount * Math.min(1, REFUTING_PAIR_COUNT / pairCount);
-            return cost[0] <= budget;
-          };
-      if (visitLevel(level, addCost)) {
+      if (visitLevel(level, new KeyCost(rowCount, budget))) {
         return level;
       }
-      minPairCount *= 2;
+      hasOmittedKeys = true;
+      minPairCount *= 3;
     } while (minPairCount < rowCount);
     return null;
   }
@@ -215,8 +251,11 @@ final class CompositeScreen {
   /** The first {@code size} of {@code ranks} have {@code pairCount} and {@code capacity}. */
   private boolean visitExtensions(
       Level level, int[] ranks, int size, double pairCount, double capacity, LhsVisitor visitor) {
+    if (!visitor.visitPrefix()) {
+      return false;
+    }
     boolean mayBeKey =
-        capacity * Math.pow(maxCapacity, level.size - size)
+        capacity * Math.pow(laterCapacities[ranks[size - 1]], level.size - size)
             >= MIN_CAPACITY_SHARE * judge.tableRowCount;
     if (pairCount < level.minPairCount || !(mayBeKey || level.hasDependencies)) {
       return true;

@@ -110,6 +110,7 @@ final class CompositeSearch {
     }
     if (rules.listKeys().isEmpty()) {
       rules.proposals.addAll(keys);
+      truncated |= keys.isEmpty() && screen.hasOmittedKeys();
     }
   }
 
