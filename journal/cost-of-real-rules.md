@@ -73,6 +73,29 @@ The rules still take 0.3 to 2 CPU seconds. Other steps of a short job now take l
 
 With a baseline the counts stay as they were, since they then read only the new rows.
 
+## The whole benchmark
+
+Medians of three alternating runs on an idle machine, as multiples of release 0.4.0. The second build had the overlap, the screen, the bitmaps, the logger and the options for the vector loops, and a few changes to the search that were made at the same time.
+It lacked the changes to rules of one column, the trigger by scoring time, the plain integers and `ClosureIndex`.
+
+| Table | Before | After |
+|---|---|---|
+| Geometric mean of 67 | 1.20 | 0.99 |
+| `repeated_rows` | 2.23 | 1.05 |
+| `skewed` | 2.02 | 0.84 |
+| `slow_sensors` | 2.0 | 1.34 |
+| `hierarchies` | 1.8 | 1.24 |
+| `flags` | 1.78 | 1.05 |
+| `thresholds` | 1.69 | 1.21 |
+| `constants` | 1.68 | 1.25 |
+| `store_sales` | 1.59 | 1.11 |
+| `heavy_value` | 1.5 | 1.23 |
+| `inventory_wide` | 1.38 | 1.07 |
+| `lineitem-1` | 1.28 | 1.02 |
+
+The slowest was then `equivalent`, at 1.47. What stands in the way: a job of one to three seconds has 3 to 10 CPU seconds, of which the compilers take a third, and the rules add 0.3 to 1.
+`constants` and `heavy_value` also choose screens by the cost of vector scoring while it is still scalar, and `funnel` searched 23 regions of nearly true rules.
+
 ## Two finders of nearly true rules
 
 `NearRuleSampler` stays apart from `RuleFinder`. The plans need accidental rules too, rows with a NULL, and merged columns, none of which a real rule has. They also need them in a job that only lists its result, and before the first pivot,

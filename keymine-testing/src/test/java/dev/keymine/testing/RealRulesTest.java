@@ -118,13 +118,15 @@ class RealRulesTest {
     SplittableRandom random = new SplittableRandom(1);
     int columnCount = 24;
     List<List<String>> rows =
-        Stream.generate(
-                () ->
-                    IntStream.range(0, columnCount)
-                        // The last column has many values, although most pairs agree on it.
-                        .map(column -> column < columnCount - 1 ? random.nextInt(2) : random.nextInt(5) == 0 ? random.nextInt(1000) : 0)
-                        .mapToObj(Integer::toString)
-                        .toList())
+        Stream.generate(() ->
+                IntStream.range(0, columnCount)
+                    // The last column has many values, although most pairs agree on it.
+                    .map(column ->
+                        column < columnCount - 1
+                            ? random.nextInt(2)
+                            : random.nextInt(5) == 0 ? random.nextInt(1000) : 0)
+                    .mapToObj(Integer::toString)
+                    .toList())
             .limit(10_000)
             .toList();
     RealRules rules =

@@ -79,7 +79,9 @@ final class CompositeScreen {
     /** {@code pairCount} estimates the pairs that agree. Returns whether to continue. */
     boolean visitLhs(int[] ranks, double pairCount, boolean mayBeKey);
 
-    /** Is called for each set on the way, also if it leads to no LHS. Returns whether to continue. */
+    /**
+     * Is called for each set on the way, also if it leads to no LHS. Returns whether to continue.
+     */
     default boolean visitPrefix() {
       return true;
     }
