@@ -68,6 +68,8 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [exchange](exchange.md) | The exchange against the network's limit, and one stage runner |
 | | [pull-exchange](pull-exchange.md) | The design: reducers pull, sets and progress share a log, and heavy values are cells |
 | | [exchange-on-32-machines](exchange-on-32-machines.md) | That exchange as built, its times against 0.4.0, and a design of narrow records |
+| | [partial-records](partial-records.md) | Records without the columns of earlier pivots, and why the search stays exact |
+| | [page-compression](page-compression.md) | Lossless compression of shuffled pages, and what a saved byte costs |
 | | [time-at-full-size](time-at-full-size.md) | Where the time goes on 200 machines, by phase, beside the limits |
 | | [sibling-cells](sibling-cells.md) | Cells that share their scans, stages and selections |
 | | [failure-detection](failure-detection.md) | Telling a busy link from a failed worker |

@@ -46,7 +46,7 @@ On one machine with 4 workers and a million rows, the exchange alone took 185 CP
 
 ## Next: narrow records
 
-A pivot's records carry the columns of all earlier pivots, which are the widest, although its pairs must differ in each. The model in the design puts them at 30 to 40% of the light values' bytes. This is not built.
+A pivot's records carry the columns of all earlier pivots, which are the widest, although its pairs must differ in each. The model in the design puts them at 30 to 40% of the light values' bytes. [partial-records](partial-records.md) has what was built in place of this design.
 
 1. A task omits those columns. Its layout is its own, since a slice is packed from the row copy when it is pulled.
 2. The kernel takes an omitted column as differing. That is wrong only for a pair of an earlier pivot's region, whose true agree set the cover has or will get.
