@@ -63,6 +63,9 @@ public final class Shuffler {
    */
   private static final double BLOCK_ROW_COUNT = 8192;
 
+  /** With this many workers, the cover needs about half of the cores of the driver's worker. */
+  private static final int MIN_WORKER_COUNT_FOR_FREE_DRIVER = 24;
+
   /** A search gets a reducer for each this many seconds that it would take on one. */
   private static final double SECONDS_PER_REDUCER = 2;
 
@@ -322,9 +325,7 @@ public final class Shuffler {
       // Each further worker would cost handshakes and plans.
       Set<String> senderIds = session.placement.getSplitsByWorker().keySet();
       ids.sort(Comparator.comparing(id -> !senderIds.contains(id)));
-      return ids.subList(0, Math.min(ids.size(), Math.max(count, senderIds.size())));
-    }
-    return ids;
+      return ids.subList(0, Math.min(ids.size(), Math.max(count, senderIds.size()))); } if (ids.size() >= MIN_WORKER_COUNT_FOR_FREE_DRIVER) { ids.remove(session.driverId); } return ids;
   }
 
   private boolean canOverlapWaves() {
