@@ -44,6 +44,21 @@ The analysts' results were exact, with a p50 of 7.5 s and a p95 of 28.5 s.
 
 On one machine with 4 workers and a million rows, the exchange alone took 185 CPU seconds against 149, under load.
 
+## With partial records and compression
+
+Build 40bbd7b6 adds partial records, compressed pages, and the real rules and the bounded pass beside the pivots. The table is the same, on other machines of that size. Each is one run, with the same checksum.
+
+| Run | Complete | Levels 0 to 4 | Search | Its CPU time | Shuffled a row |
+|---|---|---|---|---|---|
+| Cold, with 50 analysts' jobs at 120 s | 299 s | 216 s | 263 s | 22,869 s | 1,260 B |
+| Warm, with three faults | 317 s | About 215 s | | | |
+
+From 120 to 260 s, the cores were 95 to 98% busy, of which the hosts took 8%: the job is now bound by CPU time. The CPU time did not fall, since it now includes the rules, the compression and the analysts.
+The bounded pass took 180 s beside the pivots, and 90 s alone: each of its serial steps queued behind their tasks. The analysts' p50 was 4.7 s, and their p95 14.6 s.
+
+In the second run, the driver's machine lost its power at 84 s and restarted 10 s later, another was destroyed at 129 s, and a third was cut off from 169 to 199 s. The job was never seen `held`. The new driver was searching after 8 s.
+The cut link stopped nearly all tasks for over 10 s, since each task needs a slice of every holder. The workers' state was on a disk that keeps unsynced writes.
+
 ## Next: narrow records
 
 A pivot's records carry the columns of all earlier pivots, which are the widest, although its pairs must differ in each. The model in the design puts them at 30 to 40% of the light values' bytes. [partial-records](partial-records.md) has what was built in place of this design.
