@@ -325,7 +325,12 @@ public final class Shuffler {
       // Each further worker would cost handshakes and plans.
       Set<String> senderIds = session.placement.getSplitsByWorker().keySet();
       ids.sort(Comparator.comparing(id -> !senderIds.contains(id)));
-      return ids.subList(0, Math.min(ids.size(), Math.max(count, senderIds.size()))); } if (ids.size() >= MIN_WORKER_COUNT_FOR_FREE_DRIVER) { ids.remove(session.driverId); } return ids;
+      return ids.subList(0, Math.min(ids.size(), Math.max(count, senderIds.size())));
+    }
+    if (ids.size() >= MIN_WORKER_COUNT_FOR_FREE_DRIVER) {
+      ids.remove(session.driverId);
+    }
+    return ids;
   }
 
   private boolean canOverlapWaves() {
