@@ -96,6 +96,13 @@ It lacked the changes to rules of one column, the trigger by scoring time, the p
 The slowest was then `equivalent`, at 1.47. What stands in the way: a job of one to three seconds has 3 to 10 CPU seconds, of which the compilers take a third, and the rules add 0.3 to 1.
 `constants` and `heavy_value` also choose screens by the cost of vector scoring while it is still scalar, and `funnel` searched 23 regions of nearly true rules.
 
+With all changes, nine of the slowest tables were timed only on a machine at a load of 90 to 150, as medians of three alternating runs. `equivalent` is a table of the same shape here.
+
+| Multiple of release 0.4.0 | `equivalent` | `slow_sensors` | `copies` | `running_totals` | `constants` | `hierarchies` | `funnel` | `heavy_value` | `thresholds` |
+|---|---|---|---|---|---|---|---|---|---|
+| Wall time | 1.00 | 1.04 | 1.16 | 1.07 | 1.21 | 0.92 | 1.21 | 1.06 | 0.87 |
+| CPU time | 1.06 | 1.20 | 1.48 | 1.15 | 1.34 | 1.02 | 1.29 | 1.27 | 1.13 |
+
 ## Two finders of nearly true rules
 
 `NearRuleSampler` stays apart from `RuleFinder`. The plans need accidental rules too, rows with a NULL, and merged columns, none of which a real rule has. They also need them in a job that only lists its result, and before the first pivot,
