@@ -23,7 +23,7 @@ of a task, or have no task.
 
 | Phase | Start | 50% | 90% | Last | End | Computing | Sending | Host | Disk | Sets | Rows | Serial | No task | MB/s | Why the last were last, or what all waited for |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
-| Snapshot | 0 | 9 | 11 | 23 | 24 | 62% | 3% | 2% | 0% | | | | 33% | 0 | One worker described the columns for 10 s ([background-pass](background-pass.md)) |
+| Snapshot | 0 | 9 | 11 | 14 | 24 | 62% | 3% | 2% | 0% | | | | 33% | 0 | A slow machine, whose host took 37% of its time. All then waited while one described the columns for 10 s ([background-pass](background-pass.md)) |
 | Encode | 24 | 63 | 64 | 65 | 65 | 23% | 14% | 6% | 0% | | | | 56% | 42 | Others: the dictionaries' steps end at barriers |
 | Seed, level 1 | 65 | 105 | 105 | 105 | 105 | 17% | 22% | 9% | 0% | | | | 51% | 75 | Others: serial checks, on links that also carry the rows' two copies |
 | Real rules | 105 | 141 | 142 | 142 | 142 | 25% | 19% | 9% | 0% | 0% | 20% | 0% | 26% | 75 | Others, and the same copies |
@@ -34,7 +34,7 @@ of a task, or have no task.
 | Enumerate | 1,067 | 1,078 | 1,079 | 1,080 | 1,080 | 10% | 4% | 4% | 0% | | | | 82% | 7 | Few regions at the start |
 | Rank, store | 1,080 | 1,081 | 1,081 | 1,082 | 1,096 | 29% | 4% | 4% | 0% | | | | 63% | 0 | One link carries the result's 856 MB to the coordinator |
 
-The activities name a wait only for stages. In the first three phases, a wait for dictionaries or fingerprints counts as no task.
+The tool gives 23 s for the snapshot's last worker, which was by then running its own warm-up jobs; 14 s is from its log. The activities name a wait only for stages. In the first three phases, a wait for dictionaries or fingerprints counts as no task.
 
 | Requests | Typical | Slowest 1% |
 |---|---|---|
@@ -42,7 +42,7 @@ The activities name a wait only for stages. In the first three phases, a wait fo
 | Their pulls of rows | 0.32 s | 2.3 s; the slowest took 31 s |
 | 50 analysts' jobs, all exact | 7.8 s | 30.6 s, the slowest; the p95 is 21.8 s |
 
-**Only the snapshot has a long tail.** The queue makes all workers end each phase together, although one lost 39% of its time to its host; it received half the usual bytes.
+**No phase has a long tail.** The barriers and the queue make all workers end each phase together, although one lost 39% of its time to its host; it received half the usual bytes.
 The time above the first limit is coordination: 250 s of serial steps before the pivots, and 370 s of cells on cores that were mostly idle.
 
 | Seen | Measure |
