@@ -102,7 +102,11 @@ class ApiClientTest {
             CommandResult.runCommand(Map.of(), "user", "add", "ana", "--config", config)
                 .exitStatus())
         .isZero();
-    assertThat(requestBodies).hasSize(2).containsOnly(requestBodies.getFirst());
+    // A slow request also makes the client poll /health, without a body.
+    assertThat(requestBodies)
+        .filteredOn(body -> !body.isEmpty())
+        .hasSize(2)
+        .containsOnly(requestBodies.getFirst());
     assertThat(requestBodies.getFirst()).containsPattern("\"token\":\"[0-9a-f]{64}\"");
   }
 
