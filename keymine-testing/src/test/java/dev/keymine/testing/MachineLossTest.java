@@ -549,8 +549,10 @@ class MachineLossTest {
 
   @Test
   void movesTheRowsOfAHolderWithASlowLink() throws IOException {
+    // Its stages have so many tasks that some still wait when the rows move.
+    RandomTable large = RandomTable.create(new SplittableRandom(2), 7, 32 * 64);
     try (Scenario scenario = new Scenario(root, 8)) {
-      Snapshot snapshot = scenario.createSnapshot(table, 1);
+      Snapshot snapshot = scenario.createSnapshot(large, 1);
       scenario.delivery =
           message -> {
             if (message.request() instanceof PullSlice && message.targetId().equals(VICTIM_ID)) {
@@ -558,14 +560,11 @@ class MachineLossTest {
             }
             return scenario.cluster.network.deliverMessage(message);
           };
-      // The first stages then have tasks left when the rows move.
-      SearchConfig config =
-          NearMissTable.createSearchConfig(SearchConfig.ShuffleMode.WIDE, /* maxWaveBytes= */ 128);
-      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, config);
+      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
       scenario.waitUntilRedundant(snapshot, snapshot.countRows());
       scenario.resumeSearch();
 
-      assertThat(assertExact(job, table))
+      assertThat(assertExact(job, large))
           .doesNotContainKey("retries")
           .containsKey("relieved_stages");
       assertThat(scenario.countStages(VICTIM_ID))
