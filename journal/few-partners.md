@@ -52,3 +52,16 @@ Two natural warehouse tables of a million rows went from 622 and 801 million to 
 - **Dropping the regions of near rules on a resident table.** The search then took 1.2 to 1.5 times as long, even with combining.
 
 Not built: those regions on the resident rows, which would save six shuffles of the whole table; and a word for each row with its usual and unique columns, which would replace two of the three passes.
+
+## Results
+
+Whole runs, alternately, on the loaded machine. The second column has the changes of [the cost model](cost-model.md#optional-work-on-wide-tables) too.
+
+| Table | Before: seconds, CPU seconds | After |
+|---|---|---|
+| The register | 10.2 and 10.7; 31.3 and 30.2 | 8.6 and, under a higher load, 18.1; 25.1 and 26.9 |
+| 500,000 rows with identifiers | 11.0 and 10.8; 35.7 and 32.6 | 8.5 and 8.8; 27.1 and 27.9 |
+
+[Performance](../docs/performance.md) has the comparison with FDHits. The game weeks and the cities were first run after the last change. We are twice as fast on three of five tables.
+On the cities, most of the time of either program is startup and reading. On the register, FDHits searches in 2 s and we in 5.4: about 0.6 s of witnesses, 1 s to plan the near rules with 28 narrow checks in turn, 2 s for their regions and 2 s for the pivots.
+On 194,996 matches of the ATP's main tour (49 columns), neither program finished in 40 s.
