@@ -75,5 +75,7 @@ Each of these mutations failed a test: pruning by a listed pair in two places, t
 ## Open
 
 - A task calls each holder that has a listed row, which at full size is nearly all of them. That doubles the messages. Tasks are still sized by whole records, so larger ones should pay.
+- **Seed 9104 takes 8% more CPU time**, with a new set for every 15 records. That is about 9 µs for each open pair, and the cause was not profiled. Starting at a set for every 12 rows, and stopping at one for every 4,
+  did not help: 567 against 512 s, with nearly the same tasks. A start at 32 rows is the next trial. The 320 million rows of seed 9101 had a set for about every 500 records.
 - A cell's blocks all start at once, and so are whole.
 - No hard schema, such as seed 73019, was compared with and without partial records.
