@@ -142,3 +142,15 @@ too few jobs for the faults to hit, so some workers get small thresholds instead
 | One that waits for each job, on new snapshots and all reducers | 449 | 10 | 3 | 2 |
 
 Waiting alone gave no lost set: two snapshots that are encoded independently share no codes, so deleted rows cannot be compared.
+
+## After the pull exchange
+
+Two runs with `--small-thresholds`, each on four cores of a loaded machine.
+
+| Build | Seed | Faults | Jobs | Violations |
+|---|---|---|---|---|
+| 72a864fa | 1 | 207 | 2,076 | None |
+| c50c99bf | 7 | 134 | 1,349 | No wrong or lost result. Two of `RECOVERY`, for one job that was still queued 90 s after the last fault |
+
+At the end of the second run, 32 cores had a load of 165. Drivers kept finishing, in a median of 90 s instead of 14 s. `TornWriteHistoryTest` failed in the same way in those minutes, and passed at half of that load.
+We did not repeat the long run on an idle machine, so load is the likely cause and not a proven one.

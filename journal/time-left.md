@@ -31,7 +31,7 @@ On 50,000 rows of 100 columns, `--max-lhs 3` took 17 to 21 s on cold workers, an
 | Level 3 | Never | 10 s |
 
 A pass now gives way at once if it is hopeless, and single levels start from the cover of level 1, as `--max-lhs` does. After half of the pivots they keep the cover, since those pivots then spare more than their sets cost; that threshold is a guess.
-The two changes were measured only together, and with the earlier curve and a factor of 4.
+The two changes were measured only together, and with the earlier curve and a factor of 4. With the fitted curve and a factor of 3, one run on four loaded cores kept level 3 too.
 
 The guarantee is still not unconditional: a pass whose estimate fits, or that has at most 12 pivots, runs to 75% of the timeout, because the whole result is worth more.
 
