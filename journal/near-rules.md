@@ -61,7 +61,8 @@ The regions made `inventory_wide` slower than release 0.4.0. Millions of operati
 | `tpch_wide` | 23 | 5 | 49 | 284; 342 | 32; 33 |
 
 The estimate in shuffles cannot tell these apart. The two largest regions of `inventory_wide` had 61% of the rows and 24% of the operations, and the regions that save most on seed 9103 are as large.
-The gain follows the depth of the pivots' trees, so a table with under 20 pivots now gets no region. That limit lies between the two tables, and rests on nothing else. Without regions, `inventory_wide` took 42 CPU seconds on four cores, and release 0.4.0 took 39.
+The gain follows the depth of the pivots' trees, so a table with under 20 pivots now gets no region. That limit lies between the two tables, and rests on nothing else. Without regions, `inventory_wide` takes 40.3 CPU seconds (39.7-40.6) on four cores, against 36.2 (34.9-38.1) for release 0.4.0, in three alternating runs without AOT caches.
+**So it is still slower, and so is `funnel`,** which has enough pivots for 23 regions: 16.4 against 11.9 CPU seconds, for 71 against 32 million operations. No rule's gain is estimated yet, and that is the cause.
 
 ## The bounded pass of a large table
 
