@@ -6,6 +6,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.WorkerEngine;
+import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOutcome;
@@ -16,6 +17,7 @@ import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.engine.search.fingerprint.protocol.CheckFingerprints;
 import dev.keymine.engine.search.fingerprint.protocol.SortFingerprints;
+import dev.keymine.engine.shuffle.protocol.GatherSplits;
 import dev.keymine.engine.shuffle.protocol.LoadTask;
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.lattice.ItemCounter;
@@ -39,7 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Which workers receive rows and dictionary values in a job on a small table. */
 class SmallJobTest {
-  /** Too large for the driver's worker to retain. */
+  /** Too large for one gatherer, which takes an eighth of {@code maxWaveBytes}. */
   private AnalystTable table = AnalystTable.create("table", 1, 200_000, 14);
 
   @TempDir Path directory;
@@ -137,7 +139,8 @@ class SmallJobTest {
                     absentId = "";
                   }
                 }
-              });
+              },
+              SearchConfig.builder().setMaxWaveBytes(16 << 20).build());
       ItemCounts counts = ItemCounter.countItems(outcome.result());
       assertThat(counts.keyCount() + counts.dependencyCount())
           .isEqualTo(RefiningProfiler.profileTable(table.computeValueNumbers()).size());
@@ -148,7 +151,9 @@ class SmallJobTest {
     return new Transport() {
       @Override
       public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
-        if (request instanceof PackRows || request instanceof SortFingerprints) {
+        if (request instanceof PackRows
+            || request instanceof SortFingerprints
+            || request instanceof GatherSplits.ReadSplits) {
           senderIds.add(nodeId);
         } else if (request instanceof LoadTask || request instanceof CheckFingerprints) {
           reducerIds.add(nodeId);
