@@ -51,3 +51,7 @@ The time above the first limit is coordination: 250 s of serial steps before the
 | The last pivots have 13 to 100 values, all heavy. Their 187 cells took 187 scans and 364 stages, of which most differed only in the value | [Cells with one plan share their stages](sibling-cells.md) |
 | For each of them, the driver selected from 17 million sets, of which at most 180,000 mattered | [A cover for each region with cells](sibling-cells.md) |
 | Each commit of a task counted all blocks of the cover several times. That took 90% of one thread, behind which the commits of all stages waited | Count only when the runs change |
+
+## Question for 32 machines, after those measures
+
+With 20 million rows a machine, as at full size, what do the measures above and the faster bounded pass leave? 640 million rows of the same seed have a known result, and need no second run on 200 machines.
