@@ -152,7 +152,7 @@ final class LatticeSearch implements AutoCloseable {
     return getCheckedLevel() == targetLevel;
   }
 
-  /** Returns the verified items. No other thread may be searching. */
+  /** Returns the verified items. It reads only the stored levels, so pivots may be running. */
   ProfileResult getResult() {
     Encoding encoding = session.table.findEncoding();
     SearchSpace space = state != null ? state.space : levelZeroSpace;
@@ -307,10 +307,14 @@ final class LatticeSearch implements AutoCloseable {
     try (BackgroundPass background =
         new BackgroundPass(
             session, searchState, sample, shuffler, memoryBytes, this::adoptInterimLevels)) {
-      // The first pivots of a new driver need not wait for the levels that it has restored.
+      // The first pivots of a new driver need not wait for the levels that it has restored,
+      // unless a bounded pass needs the background.
       int restoredLevel = searchState.finished.level();
       boolean listsInBackground =
-          getCheckedLevel() < restoredLevel && restoredLevel < targetLevel && background.isUsable();
+          getCheckedLevel() < restoredLevel
+              && restoredLevel < targetLevel
+              && background.isUsable()
+              && planner.planPass(restoredLevel, work, true).backgroundLevel() == 0;
       if (listsInBackground) {
         background.startListing(restoredLevel);
       }
@@ -544,8 +548,7 @@ final class LatticeSearch implements AutoCloseable {
   private void saveProgress() {
     SearchState searchState = state == null ? seedState : state;
     if (searchState != null) {
-      searchState.runIfUnused(
-          () -> progressLog.recordState(searchState, steps.withRules(rules.getRules())));
+      progressLog.recordState(searchState, steps.withRules(rules.getRules()));
     }
   }
 

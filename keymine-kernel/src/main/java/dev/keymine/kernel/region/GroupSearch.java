@@ -212,7 +212,9 @@ final class GroupSearch {
   /** Returns the group that has just been scanned or, if it has few partners, fewer of its rows. */
   private Group combineRows(Group group) {
     int partnerCount = scan.getPartnerCount();
-    if (group.getSize() < MIN_COMBINED_SIZE
+    // A signature would lack the columns that partial records omit.
+    if (round.listsPairs
+        || group.getSize() < MIN_COMBINED_SIZE
         || partnerCount < MIN_COMBINED_PARTNER_COUNT
         || !hasFewPartners(group)) {
       return group;

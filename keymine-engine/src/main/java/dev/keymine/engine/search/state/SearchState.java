@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -38,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the driver knows about one search space: which candidates are refuted, and which hold. While
- * slots run, only the methods that say so may be called outside {@link #callExclusively}.
+ * slots run, only the methods that say so may be called.
  */
 public final class SearchState {
   /**
@@ -87,7 +86,6 @@ public final class SearchState {
   private final CoverBudget budget;
   private final CoverCompactor compactor;
 
-  private final ReentrantLock lock = new ReentrantLock();
   private final AtomicLong addedSetCount = new AtomicLong();
   private final AtomicLong work = new AtomicLong();
 
@@ -168,27 +166,6 @@ public final class SearchState {
   /** Returns whether levels 0 and 1 are decided, and the columns are merged into classes. */
   public boolean hasReducedColumns() {
     return reduced;
-  }
-
-  /** Runs {@code task} while no other thread uses this state. */
-  public <T> T callExclusively(Supplier<T> task) {
-    lock.lock();
-    try {
-      return task.get();
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /** Runs {@code task} exclusively, unless another thread uses this state. */
-  public void runIfUnused(Runnable task) {
-    if (lock.tryLock()) {
-      try {
-        task.run();
-      } finally {
-        lock.unlock();
-      }
-    }
   }
 
   /** Returns the left-hand sides of up to {@code level} columns that are not finished. */
@@ -315,7 +292,7 @@ public final class SearchState {
   }
 
   /**
-   * * A packed cover also needs the memory to unpack a selection, and to be enumerated. It may be
+   * A packed cover also needs the memory to unpack a selection, and to be enumerated. It may be
    * spilled.
    */
   private boolean fitsMemory() {

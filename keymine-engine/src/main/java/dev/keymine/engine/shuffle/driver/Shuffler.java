@@ -105,7 +105,8 @@ public final class Shuffler {
   }
 
   private Shuffler(Shuffler parent) {
-    saveProgress = parent.saveProgress;
+    // Its threads must not read the items that the main pass changes.
+    saveProgress = () -> {};
     session = parent.session;
     speeds = parent.speeds;
     pool = parent.pool;
