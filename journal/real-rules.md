@@ -74,7 +74,7 @@ Call records (sessions, a tariff by three columns, a product) and meter readings
 
 All six wrong rules were like `(account, zone, rate) -> time_band`: few rates of one plan and zone happen to be equal, so the rate nearly determines the last input. Only inverses with exactly the formula's columns had been dropped.
 
-The same chance made `(meter, day, fee)` a key in a later test, with a fee by tariff, slot and phase. That key then ended the search before `(meter, day, slot, phase)`. A key with a computed column now gives way to a longer one.
+The same chance made `(meter, day, fee)` a key in a later test, with a fee by tariff, slot and phase. That key then ended the search before `(meter, day, slot, phase)`. A key of three columns with a computed one now gives way to a longer one. Applied to pairs too, that replaced `(order, line)` by four accidental columns in the web page's test table. The scores were not measured again after that limit.
 
 ## Not solved
 
