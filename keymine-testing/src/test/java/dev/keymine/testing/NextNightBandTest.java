@@ -122,8 +122,8 @@ class NextNightBandTest {
   @Test
   void matchesReferenceInEveryInterimResult() {
     AtomicInteger bandJobCount = new AtomicInteger();
-    SeedRunner.checkSeeds(
-        30,
+    // A background pass can end after the main pass, so only about two seeds in three count.
+ SeedRunner.checkSeeds( 50,
         root,
         (random, directory) -> {
           RandomTable source = createTable(random, random.nextInt(9, 12), random.nextInt(100, 250));
