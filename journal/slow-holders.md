@@ -16,7 +16,7 @@ A worker's speed was measured only in scans, which send nothing. Two things in t
 | A small slice may take as long as the median one | Otherwise the fixed latency makes a new worker slow for good |
 | A slow worker must be on time for its size | Otherwise it looks healthy as soon as it has lost its rows |
 | The limit is relative to the slowest worker but a fifth | If many are slow, they are busy |
-| An open stage is packed again once over half of a slow holder's rows have moved | Up to eight stages are open, and would each run at its pace |
+| Open stages are not packed again when a slow holder's rows move | That was built (51e8664a), and had no measured gain. The old outputs keep their row copy, so the new ones go to disk whole, which [helped to fill it](time-at-full-size.md#a-full-disk) |
 
 Not built: racing each pull against a copy. A copy has no sorted run of the stage, so it would first have to pack one, which took about 2 s at full size. Packing again does the same once for all tasks.
 It reacts after one step of pulls and one round of the copier, so up to about 10 s are still lost. No run on separate machines has shown that path yet.

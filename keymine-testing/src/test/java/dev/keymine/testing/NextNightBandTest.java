@@ -123,7 +123,8 @@ class NextNightBandTest {
   void matchesReferenceInEveryInterimResult() {
     AtomicInteger bandJobCount = new AtomicInteger();
     // A background pass can end after the main pass, so only about two seeds in three count.
- SeedRunner.checkSeeds( 50,
+    SeedRunner.checkSeeds(
+        50,
         root,
         (random, directory) -> {
           RandomTable source = createTable(random, random.nextInt(9, 12), random.nextInt(100, 250));

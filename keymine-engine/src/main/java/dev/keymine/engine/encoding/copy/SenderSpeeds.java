@@ -131,7 +131,7 @@ public final class SenderSpeeds {
   }
 
   /** Returns whether the reducers wait for the slices of {@code holderId}. */
-  public boolean delaysPulls(String holderId) {
+  private boolean delaysPulls(String holderId) {
     return pulls.getSpeed(holderId) < 1;
   }
 

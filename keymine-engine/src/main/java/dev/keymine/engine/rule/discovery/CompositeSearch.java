@@ -96,7 +96,8 @@ final class CompositeSearch {
 
   /**
    * Searches longer keys while no key is known. A price whose inputs are part of a key can stand in
-   * for them if few prices are equal, so a key of three columns with a computed one gives way to a longer key. A pair such as (order, line) stays.
+   * for them if few prices are equal, so a key of three columns with a computed one gives way to a
+   * longer key. A pair such as (order, line) stays.
    */
   private void addLongKeys(CompositeScreen screen, int maxSize) {
     List<Proposal> keys = rules.proposals.stream().filter(Proposal::isKey).toList();
@@ -115,7 +116,8 @@ final class CompositeSearch {
   }
 
   private boolean hasComputedColumn(Proposal key) {
-    return key.lhs().size() > 2 && rules.proposals.stream()
+    return key.lhs().size() > 2
+        && rules.proposals.stream()
             .anyMatch(
                 rule -> !rule.isKey() && rule.lhs().size() > 1 && key.lhs().contains(rule.rhs()));
   }

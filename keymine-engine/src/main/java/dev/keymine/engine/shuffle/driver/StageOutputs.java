@@ -1,7 +1,6 @@
 package dev.keymine.engine.shuffle.driver;
 
 import dev.keymine.common.Futures;
-import dev.keymine.engine.cluster.SplitPlacement;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
 import dev.keymine.engine.encoding.copy.SenderSpeeds;
@@ -14,7 +13,6 @@ import dev.keymine.kernel.record.RecordLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -39,11 +37,6 @@ final class StageOutputs {
 
   /** If present, each of these takes the position of a range in the queue. Set before any task. */
   @Nullable List<int[]> designedTasks;
-
-  /** The placement of the table's rows that was packed, and the last one compared with it. */
-  private Map<String, int[]> packedSplits = Map.of();
-
-  private Map<String, int[]> comparedSplits = Map.of();
 
   // Written only while the receipts arrive, under the lock of this object.
   private final List<LoadTask.Output> outputs = new ArrayList<>();
@@ -104,8 +97,7 @@ final class StageOutputs {
               holderId, session.client.call(holderId, plan.wrapRequest().apply(request)));
         };
     if (plan.locateSplits() == null) {
-      result.packedSplits = session.placement.getSplitsByWorker();
-      session.stages.scanTable(result.packedSplits, pack, result::addReceipt);
+      session.stages.scanTable(session.placement.getSplitsByWorker(), pack, result::addReceipt);
     } else {
       Futures.runForEach(
           List.copyOf(plan.locateSplits().get().entrySet()),
@@ -113,25 +105,6 @@ final class StageOutputs {
           splits -> result.addReceipt(pack.apply(splits.getKey(), splits.getValue())));
     }
     return result;
-  }
-
-  /**
-   * Returns whether the copies of a very slow holder have taken over most of its rows since the
-   * packing. Packing again then costs less than waiting for each of its slices. For one thread.
-   */
-  @SuppressWarnings("ReferenceEquality") // Each change of the placement makes a new map.
-  boolean hasRelievedHolder() {
-    SplitPlacement placement = session.placement;
-    Map<String, int[]> present = placement.getSplitsByWorker();
-    if (present == comparedSplits) {
-      return false;
-    }
-    comparedSplits = present;
-    return packedSplits.entrySet().stream()
-        .anyMatch(packed ->
-            placement.speeds.delaysPulls(packed.getKey())
-                && 2 * placement.countRows(present.getOrDefault(packed.getKey(), new int[0]))
-                    < placement.countRows(packed.getValue()));
   }
 
   /** Returns the planned bytes of each range. */

@@ -252,11 +252,7 @@ final class StagePass<R> {
           case Error error -> throw error;
           case null, default -> {}
         }
-        if (outputs != null && hasWaitingTasks() && outputs.hasRelievedHolder()) {
-          // The running attempts keep their outputs.
-          outputs = null;
-          session.statistics.addCount("relieved_stages", 1);
-        }
+
         if (outputs == null && (queue == null || queue.hasWaitingTasks() || needsBackup)) {
           return null;
         }

@@ -15,6 +15,9 @@ import java.util.function.LongConsumer;
  * disk, and any reservation that the pool would refuse moves outputs there first. Thread-safe.
  */
 final class OutputMemory {
+  /** Running packers can take the memory that a spill has freed. */
+  private static final int MAX_SPILL_ATTEMPT_COUNT = 64;
+
   private final MemoryPool pool;
   private final long limitBytes;
   private final LongConsumer reclaimer = this::reclaimMemory;
@@ -60,6 +63,29 @@ final class OutputMemory {
     }
     residentBytes.addAndGet(-bytes);
     return false;
+  }
+
+  /**
+   * As {@link #tryReserve}, but moves outputs to disk to stay within the limit. Without its copy,
+   * each open stage would write as much there as the whole copy has.
+   */
+  boolean tryReserveCopy(long bytes) {
+    for (int attempt = 0; attempt < MAX_SPILL_ATTEMPT_COUNT && bytes <= limitBytes; attempt++) {
+      if (tryReserve(bytes)) {
+        return true;
+      }
+      long excessBytes = residentBytes.get() + bytes - limitBytes;
+      if (excessBytes <= 0
+          || countCopyBytes() + bytes > limitBytes
+          || spillOutputs(excessBytes) == excessBytes) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  private long countCopyBytes() {
+    return caches.stream().mapToLong(RowCopyCache::countBytes).sum();
   }
 
   void release(long bytes) {

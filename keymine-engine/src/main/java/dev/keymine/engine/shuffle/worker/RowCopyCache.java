@@ -89,6 +89,10 @@ final class RowCopyCache implements JobRegistry.Resource {
     return fits ? rows : null;
   }
 
+  synchronized long countBytes() {
+    return copies.values().stream().mapToLong(Copy::sizeBytes).sum();
+  }
+
   /** Evicts copies whose keys match, and returns their bytes. */
   synchronized long evictCopies(Predicate<String> keyFilter, boolean closesReaders) {
     long freedBytes = 0;
@@ -131,7 +135,7 @@ final class RowCopyCache implements JobRegistry.Resource {
       Compute compute) {
     long rowBytes = (long) layout.getWordCount() * Long.BYTES;
     long unassignedBytes = rowBytes * Chunk.countRows(chunks);
-    if (!acceptsCopies() || !memory.tryReserve(unassignedBytes)) {
+    if (!acceptsCopies() || !memory.tryReserveCopy(unassignedBytes)) {
       return false;
     }
     try {

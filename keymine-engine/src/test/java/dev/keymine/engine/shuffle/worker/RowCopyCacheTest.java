@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.Hashes;
 import dev.keymine.common.SequentialCompute;
+import dev.keymine.engine.cluster.MemoryBudget;
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.runtime.MemoryPool;
@@ -124,6 +125,27 @@ class RowCopyCacheTest {
     assertThat(cache.copyRows("encoding", layout, CHUNKS, createOutput(), new SequentialCompute()))
         .as("a copy right after the eviction")
         .isNull();
+  }
+
+  @Test
+  void movesOtherOutputsToDiskInsteadOfGoingWithoutACopy() {
+    RecordLayout layout = RecordLayout.create(0, new int[] {0}, new int[] {8});
+    long limitBytes = MemoryBudget.of(pool).getBytes(MemoryBudget.Use.STAGE_OUTPUTS);
+    StageOutput other = createOutput();
+    memory.addOutput(other);
+    RecordBuffer buffer = new RecordBuffer(layout, 1);
+    RowSelection selection = new RowSelection(CHUNKS);
+    for (long bytes = 0; bytes <= limitBytes; bytes += CHUNK_ROW_COUNT) {
+      selection.selectAll(CHUNKS.getFirst(), 0);
+      buffer.append(selection, StreamPlan.BYTES.key(), new short[1]);
+      other.addRun(0, buffer.flush());
+    }
+    assertThat(memory.tryReserve(CHUNK_COUNT * CHUNK_ROW_COUNT * Long.BYTES)).isFalse();
+
+    assertThat(cache.copyRows("encoding", layout, CHUNKS, createOutput(), new SequentialCompute()))
+        .isNotNull();
+    assertThat(other.isClosed()).isFalse();
+    other.close();
   }
 
   private StageOutput createOutput() {
