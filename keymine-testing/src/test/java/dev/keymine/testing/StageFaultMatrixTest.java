@@ -1,5 +1,8 @@
 package dev.keymine.testing;
 
+import static dev.keymine.testing.FaultyCluster.waitUntil;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol;
+import dev.keymine.engine.search.region.protocol.ValidateRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.LocalEngine;
@@ -178,9 +181,7 @@ class StageFaultMatrixTest {
       Map<Class<?>, Integer> minCounts = new TreeMap<>(Comparator.comparing(Class::getName));
       for (int seed = 0; seed < 4; seed++) {
         Map<Class<?>, Integer> counts = new ConcurrentHashMap<>();
-        Site recorder =
-            new Site(
-                workload, "", request -> counts.merge(request.getClass(), 1, Integer::sum) < 0, 0);
+        Site recorder = new Site(workload, "", request -> recordRequest(workload, request, counts), 0);
         var _ = runCase(FaultCase.Fault.LOST_REQUEST, recorder, seed, root);
         counts.forEach((type, count) -> minCounts.merge(type, count, Math::min));
       }
@@ -190,8 +191,16 @@ class StageFaultMatrixTest {
     }
   }
 
-  @Test
-  void hasASiteForEveryRequestOfTheSearch() {
+  /** Matches no request. A long job could otherwise end before its first background copy. */
+  private static boolean recordRequest(Workload workload, Request<?> request, Map<Class<?>, Integer> counts) {
+    counts.merge(request.getClass(), 1, Integer::sum);
+    if (workload == Workload.LONG_JOB && request instanceof ValidateRows) {
+      waitUntil("a segment is read", () -> counts.containsKey(SegmentProtocol.ReadSegmentChunk.class));
+    }
+    return false;
+  }
+
+  @Test void hasASiteForEveryRequestOfTheSearch() {
     RequestRouter router = new RequestRouter();
     try (LocalEngine engine = LocalEngine.create(root.resolve("handlers"))) {
       engine.getWorkers().getFirst().registerHandlers(router);
