@@ -55,3 +55,33 @@ The time above the first limit is coordination: 250 s of serial steps before the
 ## Question for 32 machines, after those measures
 
 With 20 million rows a machine, as at full size, what do the measures above and the faster bounded pass leave? 640 million rows of the same seed have a known result, and need no second run on 200 machines.
+
+### A full disk
+
+Build ca6109d2 ended `partial` after 118 s, with a worker's disk full; it had 13 to 15 GB free. No smaller run had shown that. The log has six pivots' stages that packed for 36 s, during disk waits, and 13 stages that were packed again for slow holders.
+We infer this chain from the code: the counts of the real rules, which now run beside the search, held the memory for outputs. So the row copy of 1.7 GB did not fit, and each stage wrote as much to disk. That made holders slow, and each repacking added more.
+A row copy now moves other outputs to disk, and open stages are not packed again. The two were not tried apart. Nothing yet limits the open stages by the free disk.
+
+### Build 32434743
+
+On the same machines, with the analysts at 195 s, the job took **686 s** and had the counts of release 0.4.0, which took 972 to 1,111 s on other machines. Its search took 73 µs of CPU time a row, and it shuffled 1,120 B a row.
+Its work on busy cores would take about 480 s, by the shares below.
+
+| Phase | Start | 50% | 90% | Last | End | Computing | Sending | Host | Disk | Sets | Rows | Serial | No task | MB/s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Snapshot | 0 | 10 | 15 | 17 | 23 | 53% | 2% | 3% | 0% | | | | 41% | 0 |
+| Encode | 23 | 53 | 54 | 54 | 54 | 31% | 12% | 6% | 1% | | | | 50% | 55 |
+| Seed, level 1 | 54 | 107 | 108 | 108 | 108 | 16% | 16% | 8% | 1% | | | | 59% | 60 |
+| Rules, levels 2 to 4 and the first pivots | 108 | 259 | 260 | 260 | 260 | 58% | 12% | 6% | 0% | 1% | 6% | 2% | 17% | 65 |
+| Pivots | 260 | 620 | 620 | 620 | 620 | 72% | 7% | 4% | 0% | 1% | 3% | 5% | 9% | 30 |
+| The last pivots and cells | 620 | 654 | 656 | 660 | 660 | 23% | 3% | 3% | 0% | 0% | 3% | 6% | 61% | 12 |
+| Enumerate, rank, store | 660 | 671 | 672 | 672 | 686 | 39% | 2% | 4% | 0% | | | | 54% | 5 |
+
+What stands in the way of 400 s here, and of 600 s at full size:
+
+| Obstacle | Measurement |
+|---|---|
+| CPU time of the search | 46,500 s, which are 363 s on 128 cores. The links are now at a quarter of their limit, so compression may no longer repay its 7 to 11% |
+| The steps before the search | 108 s, on cores that are half idle. The seed took 54 s, and 26 s in the run before: it waited 30 s for its first check, and up to 17 s for sorts, while the rows were copied |
+| Levels 0 to 4 come later beside the pivots | 261 s, against 137 to 161 s in release 0.4.0. `SearchConfig.overlapsBoundedPass` has not been compared on a cluster |
+| Storing the result | Still 13 s for 633 MB, so reading its chunks ahead gained nothing, and the round trips were not the limit |

@@ -1,13 +1,13 @@
 package dev.keymine.testing;
 
 import static dev.keymine.testing.FaultyCluster.waitUntil;
-import dev.keymine.engine.encoding.protocol.SegmentProtocol;
-import dev.keymine.engine.search.region.protocol.ValidateRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.spi.Snapshot;
@@ -181,7 +181,8 @@ class StageFaultMatrixTest {
       Map<Class<?>, Integer> minCounts = new TreeMap<>(Comparator.comparing(Class::getName));
       for (int seed = 0; seed < 4; seed++) {
         Map<Class<?>, Integer> counts = new ConcurrentHashMap<>();
-        Site recorder = new Site(workload, "", request -> recordRequest(workload, request, counts), 0);
+        Site recorder =
+            new Site(workload, "", request -> recordRequest(workload, request, counts), 0);
         var _ = runCase(FaultCase.Fault.LOST_REQUEST, recorder, seed, root);
         counts.forEach((type, count) -> minCounts.merge(type, count, Math::min));
       }
@@ -192,15 +193,18 @@ class StageFaultMatrixTest {
   }
 
   /** Matches no request. A long job could otherwise end before its first background copy. */
-  private static boolean recordRequest(Workload workload, Request<?> request, Map<Class<?>, Integer> counts) {
+  private static boolean recordRequest(
+      Workload workload, Request<?> request, Map<Class<?>, Integer> counts) {
     counts.merge(request.getClass(), 1, Integer::sum);
     if (workload == Workload.LONG_JOB && request instanceof ValidateRows) {
-      waitUntil("a segment is read", () -> counts.containsKey(SegmentProtocol.ReadSegmentChunk.class));
+      waitUntil(
+          "a segment is read", () -> counts.containsKey(SegmentProtocol.ReadSegmentChunk.class));
     }
     return false;
   }
 
-  @Test void hasASiteForEveryRequestOfTheSearch() {
+  @Test
+  void hasASiteForEveryRequestOfTheSearch() {
     RequestRouter router = new RequestRouter();
     try (LocalEngine engine = LocalEngine.create(root.resolve("handlers"))) {
       engine.getWorkers().getFirst().registerHandlers(router);

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's handlers of the requests that register workers and that drivers send. */
 public final class WorkerRequests {
-  /** With one, the leader fetched 60 MB/s from a driver. */
+  /** So that the round trips overlap with the writes. */
   private static final int CHUNKS_IN_FLIGHT = 4;
 
   /** The message of a failure is stored with its job, and may quote the input. */
