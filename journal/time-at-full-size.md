@@ -85,3 +85,7 @@ What stands in the way of 400 s here, and of 600 s at full size:
 | The steps before the search | 108 s, on cores that are half idle. The seed took 54 s, and 26 s in the run before: it waited 30 s for its first check, and up to 17 s for sorts, while the rows were copied |
 | Levels 0 to 4 come later beside the pivots | 261 s, against 137 to 161 s in release 0.4.0. `SearchConfig.overlapsBoundedPass` has not been compared on a cluster |
 | Storing the result | Still 13 s for 633 MB, so reading its chunks ahead gained nothing, and the round trips were not the limit |
+
+## Questions for 32 machines, on a seed for tuning
+
+Does compression repay its CPU time on links at a quarter of their limit, and how much of the 108 s before the search is due to the rows' copies? Both depend on real links, and on machines of unequal speed.
