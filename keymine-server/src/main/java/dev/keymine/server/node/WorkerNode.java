@@ -38,6 +38,7 @@ import dev.keymine.server.worker.LeaderClient;
 import dev.keymine.server.worker.MembershipCache;
 import dev.keymine.server.worker.PeerConnector;
 import dev.keymine.server.worker.PeerResolver;
+import dev.keymine.server.worker.StealMeter;
 import dev.keymine.server.worker.UploadFetcher;
 import dev.keymine.server.worker.UploadStore;
 import dev.keymine.server.worker.WatermarkFile;
@@ -252,6 +253,7 @@ public final class WorkerNode implements AutoCloseable {
             engine.getCheckpoints(),
             engine::listSegments,
             context.memory()::getReservedBytes,
+            new StealMeter(),
             config.engine().cacheDirectory()));
   }
 

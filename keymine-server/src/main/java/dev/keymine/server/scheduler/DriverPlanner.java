@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 
 /**
@@ -38,6 +39,9 @@ final class DriverPlanner {
   /** After this, doubled with each start, a driver yields to a user who has no driver at all. */
   static final long TIME_SLICE_MILLIS = 60_000;
 
+  /** All workers wait for a driver's steps, so it avoids a machine that loses more to its host. */
+  private static final double MAX_STOLEN_CPU_SHARE = 0.2;
+
   /**
    * A job that could run now.
    *
@@ -60,13 +64,15 @@ final class DriverPlanner {
 
   private static final class Host {
     final WorkerRegistration worker;
+    final boolean slow;
     final List<RunningJob> drivers = new ArrayList<>();
 
     /** Kept free for a job that is ahead in the queue and needs a large share. */
     boolean reserved;
 
-    Host(WorkerRegistration worker) {
+    Host(WorkerRegistration worker, boolean slow) {
       this.worker = worker;
+      this.slow = slow;
     }
 
     int countFreeSlots() {
@@ -90,9 +96,15 @@ final class DriverPlanner {
   private final Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
 
   private DriverPlanner(
-      List<RunningJob> running, List<WorkerRegistration> workers, long nowMillis) {
+      List<RunningJob> running,
+      List<WorkerRegistration> workers,
+      ToDoubleFunction<String> getStolenCpuShare,
+      long nowMillis) {
     this.nowMillis = nowMillis;
-    workers.forEach(worker -> hosts.put(worker.getWorkerId(), new Host(worker)));
+    for (WorkerRegistration worker : workers) {
+      String id = worker.getWorkerId();
+      hosts.put(id, new Host(worker, getStolenCpuShare.applyAsDouble(id) > MAX_STOLEN_CPU_SHARE));
+    }
     maxDriverMemoryBytes =
         workers.stream().mapToLong(WorkerRegistration::driverMemoryBytes).max().orElse(0);
     running.forEach(this::addDriver);
@@ -103,13 +115,15 @@ final class DriverPlanner {
    *
    * @param waiting in the order of {@link #sortFairly}
    * @param workers those that are alive and not draining
+   * @param getStolenCpuShare by worker id
    */
   static Plan planDrivers(
       List<WaitingJob> waiting,
       List<RunningJob> running,
       List<WorkerRegistration> workers,
+      ToDoubleFunction<String> getStolenCpuShare,
       long nowMillis) {
-    DriverPlanner planner = new DriverPlanner(running, workers, nowMillis);
+    DriverPlanner planner = new DriverPlanner(running, workers, getStolenCpuShare, nowMillis);
     // A job that finds no room shows that its user's later jobs of the same class find none.
     Set<List<Object>> blockedClasses = new HashSet<>();
     for (WaitingJob next : waiting) {
@@ -284,6 +298,7 @@ final class DriverPlanner {
         .sorted(
             Comparator.comparingLong((Host host) -> large ? -host.worker.driverMemoryBytes() : 0)
                 .thenComparing(Host::hasLargeDriver)
+                .thenComparing(host -> host.slow)
                 .thenComparing(
                     host -> !waiting.preferredHostIds().contains(host.worker.getWorkerId()))
                 .thenComparingInt(host -> host.drivers.size()))

@@ -2,6 +2,7 @@ package dev.keymine.server.scheduler;
 
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.JobState;
+import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.server.membership.WorkerDirectory;
@@ -227,8 +228,15 @@ public final class Scheduler {
         .toList();
   }
 
+  private double getStolenCpuShare(String workerId) {
+    WorkerReport report = directory.findReport(workerId);
+    return report == null ? 0 : report.stolenCpuShare();
+  }
+
   private void startDrivers(List<WaitingJob> waiting, List<RunningJob> running, long nowMillis) {
-    DriverPlanner.Plan plan = DriverPlanner.planDrivers(waiting, running, listHosts(), nowMillis);
+    DriverPlanner.Plan plan =
+        DriverPlanner.planDrivers(
+            waiting, running, listHosts(), this::getStolenCpuShare, nowMillis);
     List<Command.Withdrawal> withdrawals = new ArrayList<>();
     for (DriverId driver : plan.preemptions()) {
       withdrawals.add(

@@ -2,12 +2,8 @@ package dev.keymine.server.worker;
 
 import dev.keymine.common.ActivityTrace;
 import dev.keymine.rpc.socket.SocketTransport;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -19,11 +15,6 @@ import java.util.concurrent.TimeUnit;
  * lines, and docs/benchmarks.md describes them.
  */
 public final class ActivityLog implements AutoCloseable {
-  /** The columns of /proc/stat, in hundredths of a second. */
-  private static final String[] CPU_STATES = {
-    "user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"
-  };
-
   private final SocketTransport transport;
 
   /** A platform thread, since handlers can occupy all carriers of the virtual ones. */
@@ -71,14 +62,9 @@ public final class ActivityLog implements AutoCloseable {
             .sum());
     counters.put("sent_kb", transport.countSentBytes() / 1000);
     counters.put("received_kb", transport.countReceivedBytes() / 1000);
-    try {
-      String[] ticks = Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1);
-      for (int i = 0; i < CPU_STATES.length; i++) {
-        counters.put(CPU_STATES[i] + "_ms", 10 * Long.parseLong(ticks[i + 1]));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    CpuTimes.readTimes()
+        .millisByState()
+        .forEach((state, millis) -> counters.put(state + "_ms", millis));
     return counters;
   }
 }

@@ -11,6 +11,7 @@ import dev.keymine.server.protocol.WorkerRegistration;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -25,6 +26,7 @@ public record WorkerAgent(
     LogStore checkpoints,
     Supplier<List<StoredSplits>> segments,
     LongSupplier reservedMemoryBytes,
+    DoubleSupplier stolenCpuShare,
     Path cacheDirectory) {
   private static final System.Logger LOGGER = System.getLogger(WorkerAgent.class.getName());
 
@@ -47,7 +49,8 @@ public record WorkerAgent(
                     new WorkerReport(
                         Version.CURRENT,
                         cacheDirectory.toFile().getUsableSpace(),
-                        cacheDirectory.toFile().getTotalSpace()),
+                        cacheDirectory.toFile().getTotalSpace(),
+                        stolenCpuShare.getAsDouble()),
                     watermarkFile.findWatermark()));
         if (reply.membership() != null) {
           membership.applyChanges(reply.membership());

@@ -16,6 +16,7 @@ import dev.keymine.server.state.JobExecution;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class DriverPlannerTest {
   private final List<WaitingJob> waiting = new ArrayList<>();
   private final List<RunningJob> running = new ArrayList<>();
+  private final Map<String, Double> stolenCpuShares = new HashMap<>();
 
   @Test
   void startsFiftySmallJobsAtOnceOffTheHostOfTheNightlyJob() {
@@ -59,6 +61,17 @@ class DriverPlannerTest {
   }
 
   @Test
+  void avoidsAMachineThatLosesMuchCpuTimeUnlessItIsTheOnlyOne() {
+    addWaiting(createJob("nightly", "etl", 60, Priority.HIGH));
+    stolenCpuShares.put("worker-0", 0.1);
+    assertThat(planDrivers(2, 0).starts().getFirst().placement().workerId()).isEqualTo("worker-0");
+
+    stolenCpuShares.put("worker-0", 0.6);
+    assertThat(planDrivers(2, 0).starts().getFirst().placement().workerId()).isEqualTo("worker-1");
+    assertThat(planDrivers(1, 0).starts().getFirst().placement().workerId()).isEqualTo("worker-0");
+  }
+
+  @Test
   void letsAJobThatMovedToASmallHostReturnIfItsMemoryRunsOut() {
     WorkerRegistration other = Fixtures.createWorker(1);
     List<WorkerRegistration> workers =
@@ -76,6 +89,7 @@ class DriverPlannerTest {
                     List.of(new WaitingJob(job, Set.of("worker-0"), Map.of("worker-0", 1), false)),
                     List.of(),
                     workers,
+                    _ -> 0,
                     0)
                 .starts()
                 .getFirst()
@@ -248,6 +262,7 @@ class DriverPlannerTest {
         DriverPlanner.sortFairly(waiting, running),
         running,
         IntStream.range(0, workerCount).mapToObj(Fixtures::createWorker).toList(),
+        id -> stolenCpuShares.getOrDefault(id, 0.0),
         nowMillis);
   }
 
