@@ -1,5 +1,7 @@
 package dev.keymine.raft.disk;
 
+import java.util.concurrent.CompletableFuture;
+import dev.keymine.common.Futures;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.model.ContentWriter;
@@ -34,7 +36,7 @@ public final class LocalFiles {
   public static final int CHUNK_BYTES = 1 << 20;
 
   /** One fsync of a whole large file would stall the Raft log on the same file system. */
-  private static final long SYNC_INTERVAL_BYTES = 16L << 20;
+  static final int SYNC_INTERVAL_BYTES = 16 << 20;
 
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
@@ -149,10 +151,12 @@ public final class LocalFiles {
     Path temporaryFile = directory.resolve(UUID.randomUUID() + TEMPORARY_SUFFIX);
     try (FileChannel channel =
         FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      ChecksumOutput output = new ChecksumOutput(channel);
+      ChecksumOutput output = new ChecksumOutput(channel, temporaryFile);
       try (OutputStream bufferedOutput = new BufferedOutputStream(output, CHUNK_BYTES)) {
         writer.writeContent(bufferedOutput);
       }
+      // Linux reports a failed write to one sync only, so the last sync cannot replace this one.
+      Futures.await(output.runningSync);
       FileReference file = new FileReference(id, channel.size(), output.checksum.getValue());
       beforePublish.accept(file);
       syncer.syncPath(temporaryFile);
@@ -181,14 +185,17 @@ public final class LocalFiles {
     }
   }
 
-  /** Writes to a channel, which it leaves open. */
+  /** Writes to a channel, which it leaves open. It syncs one interval while it writes the next. */
   private final class ChecksumOutput extends OutputStream {
     private final FileChannel channel;
+    private final Path path;
     private final CRC32C checksum = new CRC32C();
     private long unsyncedBytes;
+    private CompletableFuture<?> runningSync = CompletableFuture.completedFuture(true);
 
-    ChecksumOutput(FileChannel channel) {
+    ChecksumOutput(FileChannel channel, Path path) {
       this.channel = channel;
+      this.path = path;
     }
 
     @Override
@@ -203,8 +210,19 @@ public final class LocalFiles {
       Channels.newOutputStream(channel).write(data, offset, length);
       unsyncedBytes += length;
       if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
-        channel.force(false);
+        Futures.await(runningSync);
+        // On a hung disk, a virtual thread would block a second carrier thread.
+        runningSync =
+            CompletableFuture.runAsync(this::syncFile, Thread.ofPlatform().daemon()::start);
         unsyncedBytes = 0;
+      }
+    }
+
+    private void syncFile() {
+      try {
+        syncer.syncPath(path);
+      } catch (IOException e) {
+        throw DurableFiles.classifyFailure(directory, e);
       }
     }
   }

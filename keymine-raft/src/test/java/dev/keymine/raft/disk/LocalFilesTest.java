@@ -1,5 +1,13 @@
 package dev.keymine.raft.disk;
 
+import dev.keymine.raft.model.ContentWriter;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +43,61 @@ class LocalFilesTest {
     isSyncFailing.set(false);
     assertThat(files.write(file.id(), _ -> {}, _ -> {})).isEqualTo(file);
     assertThat(files.isSynced(file)).isTrue();
+  }
+
+  @Test
+  @Timeout(60)
+  void writesTheNextIntervalDuringASync() throws IOException {
+    CompletableFuture<Boolean> nextChunkWritten = new CompletableFuture<>();
+    AtomicInteger syncCount = new AtomicInteger();
+    LocalFiles files =
+        new LocalFiles(
+            directory,
+            0,
+            path -> {
+              if (path.toString().endsWith(".tmp")) {
+                Futures.await(nextChunkWritten);
+                syncCount.incrementAndGet();
+              }
+            });
+
+    FileReference file =
+        files.write(
+            UUID.randomUUID().toString(),
+            output -> {
+              output.write(new byte[LocalFiles.SYNC_INTERVAL_BYTES]);
+              output.write(new byte[LocalFiles.CHUNK_BYTES]);
+              nextChunkWritten.complete(true);
+            },
+            _ -> assertThat(syncCount).hasValue(1));
+
+    assertThat(files.isIntact(file)).isTrue();
+    assertThat(syncCount).hasValue(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void discardsAFileIfOnlyTheSyncOfOneIntervalFails(int failingSyncNumber) throws IOException {
+    AtomicInteger syncCount = new AtomicInteger();
+    LocalFiles files =
+        new LocalFiles(
+            directory,
+            0,
+            _ -> {
+              if (syncCount.incrementAndGet() == failingSyncNumber) {
+                throw new IOException("No space left on device");
+              }
+            });
+    ContentWriter writer =
+        output -> {
+          for (int i = 0; i < 3; i++) {
+            output.write(new byte[LocalFiles.SYNC_INTERVAL_BYTES]);
+          }
+        };
+
+    assertThatThrownBy(() -> files.write(UUID.randomUUID().toString(), writer, _ -> {}))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.DISK_FULL);
+    assertThat(directory).isEmptyDirectory();
   }
 
   /** The sync at the start proves nothing: on Linux it can succeed after the pages were dropped. */
