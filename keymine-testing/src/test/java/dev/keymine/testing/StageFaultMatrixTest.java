@@ -63,7 +63,9 @@ class StageFaultMatrixTest {
 
   /** A path of the search, and the counters that show that a job has taken it. */
   private enum Workload {
-    LARGE_TABLE(Map.of("bands", 2L, "compacted_ranges", 1L, "result_regions", 2L)),
+    LARGE_TABLE(
+        Map.of(
+            "bands", 2L, "compacted_ranges", 1L, "result_regions", 2L, "divided_enumerations", 1L)),
     HEAVY_VALUES(Map.of("heavy_splits", 1L, "block_shuffles", 1L)),
     LONG_JOB(Map.of("copied_segments", 1L, "later_tasks", 1L)),
     NEAR_RULE(Map.of("deviant_rows", 1L, "projected_routes", 1L)),

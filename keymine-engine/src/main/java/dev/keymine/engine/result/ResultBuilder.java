@@ -44,6 +44,9 @@ public final class ResultBuilder {
   /** With several workers, a region takes a few seconds at most. */
   private static final long MAX_SHARED_ITEM_COUNT = 1 << 22;
 
+  /** A set at the root of a region takes as long as this many items, whatever the level limit. */
+  private static final int ITEMS_PER_SET = 4;
+
   private static final int MAX_WORKER_COUNT = 256;
 
   private static final int REPLY_BYTES_PER_ITEM = 4;
@@ -181,9 +184,7 @@ public final class ResultBuilder {
 
   private EncodedItems enumerateAll(Region lattice) {
     if (output.listOpenRegions(lattice).contains(lattice)) {
-      // The first region runs alone, and a single worker is fastest if it needs no other.
-      long itemCount = shared ? maxItemCount : REGIONS_PER_WORKER * maxItemCount;
-      output.addRegion(lattice, enumerateRegion(driverId, lattice, itemCount));
+      output.addRegion(lattice, enumerateFirstRegion(lattice));
     }
     List<Region> openRegions = output.listOpenRegions(lattice);
     if (!openRegions.isEmpty()) {
@@ -191,6 +192,20 @@ public final class ResultBuilder {
     }
     session.statistics.addCount("result_bytes", output.getBlockBytes());
     return output.toItems();
+  }
+
+  /** The first region runs alone, so that of a large cover is divided without reading a set. */
+  private EnumerateRegion.Reply enumerateFirstRegion(Region lattice) {
+    if (!shared) {
+      return enumerateRegion(driverId, lattice, REGIONS_PER_WORKER * maxItemCount);
+    }
+    List<Region> parts = lattice.splitRegion();
+    if (header.setCount() > maxItemCount / ITEMS_PER_SET && parts.size() > 1) {
+      session.statistics.addCount("divided_enumerations", 1);
+      // The highest columns have the most items.
+      return new EnumerateRegion.Reply(List.of(), List.copyOf(parts.reversed()));
+    }
+    return enumerateRegion(driverId, lattice, maxItemCount);
   }
 
   private void enumerateOnAllWorkers(RegionQueue queue) {

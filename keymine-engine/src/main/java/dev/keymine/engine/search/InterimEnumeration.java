@@ -17,7 +17,12 @@ import java.util.function.Consumer;
  */
 final class InterimEnumeration implements AutoCloseable {
   /** Most enumerations end sooner, and so pay nothing. */
-  private static final Duration DELAY = Duration.ofSeconds(3);
+  private static final Duration MIN_DELAY = Duration.ofSeconds(3);
+
+  /**
+   * The low levels read the whole cover and copy it to the workers, which takes about half of this.
+   */
+  private static final Duration DELAY_PER_SET = Duration.ofNanos(2_000);
 
   private static final int MAX_LEVEL = 6;
 
@@ -62,7 +67,8 @@ final class InterimEnumeration implements AutoCloseable {
     try (interim) {
       // A second copy of a large cover would not fit the workers.
       if (state.canUnpackCover()) {
-        interim.executor.execute(() -> interim.enumerateLowLevels(DELAY));
+        Duration delay = MIN_DELAY.plus(DELAY_PER_SET.multipliedBy(state.cover.countSets()));
+        interim.executor.execute(() -> interim.enumerateLowLevels(delay));
       }
       return StoredLevels.enumerateItems(session, state.space, state.cover, output);
     } catch (KeymineException e) {

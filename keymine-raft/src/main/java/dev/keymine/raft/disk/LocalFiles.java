@@ -1,8 +1,7 @@
 package dev.keymine.raft.disk;
 
-import java.util.concurrent.CompletableFuture;
-import dev.keymine.common.Futures;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.model.ContentWriter;
 import dev.keymine.raft.model.FileReference;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
