@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -41,6 +42,9 @@ def start_server() -> Iterator[ServerFactory]:
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 self.wfile.write(respond(self.path))
+
+            def do_DELETE(self) -> None:
+                self.do_GET()
 
         server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         servers.append(server)
@@ -111,6 +115,26 @@ def test_repeats_a_request_whose_connection_is_silent(
 
     assert create_transport(start_server(respond), 60).fetch_json(LIST_JOBS) == {"id": "1"}
     test_end.set()
+
+
+@pytest.mark.parametrize(("is_active", "expected_id"), [("true", "late"), ("false", "1")])
+def test_repeats_a_silent_change_unless_the_leader_works_on_it(
+    start_server: ServerFactory, monkeypatch: pytest.MonkeyPatch, is_active: str, expected_id: str
+) -> None:
+    monkeypatch.setattr("keymine.transport._LOST_ATTEMPT_SECONDS", 0.5)
+    is_first = iter([True])
+
+    def respond(path: str) -> bytes:
+        if path == "/health":
+            header = f"\r\nKeymine-Attempt-Active: {is_active}\r\n".encode()
+            return format_response(200, {"leader": True}).replace(b"\r\n", header, 1)
+        if next(is_first, False):
+            time.sleep(5)
+            return format_response(200, {"id": "late"})
+        return CHUNKED_RESPONSE
+
+    transport = create_transport(start_server(respond), 60)
+    assert transport.fetch_json(Request("DELETE", ("jobs", "1"))) == {"id": expected_id}
 
 
 def test_does_not_count_the_leaders_work_as_retry_time(start_server: ServerFactory) -> None:

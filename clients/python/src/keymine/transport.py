@@ -8,6 +8,7 @@ import socket
 import ssl
 import threading
 import time
+import uuid
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -25,6 +26,8 @@ _PROBE_TIMEOUT_SECONDS = 3.0
 _FIRST_GET_TIMEOUT_SECONDS = 90.0
 """Exceeds the longest poll. A download can take longer to start, so each expiry extends it."""
 _GET_TIMEOUT_FACTOR = 4
+_LOST_ATTEMPT_SECONDS = 30.0
+"""How long the leader may not know of a request that changes something, and was sent whole."""
 _RETRY_DELAY_SECONDS = 0.1
 _BLOCK_BYTES = 1 << 18
 _MAX_TIMEOUT_RESTART_COUNT = 3
@@ -126,6 +129,8 @@ class Transport:
         timeout: float | None,
     ) -> T:
         headers = {"Authorization": f"Bearer {self._config.token}"}
+        attempt_headers = {} if timeout else {"Keymine-Attempt-Id": uuid.uuid4().hex}
+        sent = threading.Event()
         with contextlib.ExitStack() as resources:
             body: Any = None
             if isinstance(request.body, Path):
@@ -137,8 +142,13 @@ class Transport:
                 headers["Content-Type"] = "application/json"
             connection = resources.enter_context(self._open_connection(url))
             connection.sock.settimeout(timeout)
-            resources.enter_context(self._monitor_leader(url, connection.sock, confirmed))
-            connection.request(request.method, request.format_target(), body, headers)
+            resources.enter_context(
+                self._monitor_leader(url, connection.sock, attempt_headers, sent, confirmed)
+            )
+            connection.request(
+                request.method, request.format_target(), body, headers | attempt_headers
+            )
+            sent.set()
             response = connection.getresponse()
             # http.client takes the end of the stream for the end of the header, and of the body.
             if response.length is None and not response.chunked:
@@ -153,17 +163,27 @@ class Transport:
 
     @contextlib.contextmanager
     def _monitor_leader(
-        self, url: str, request_socket: socket.socket, confirmed: threading.Event
+        self,
+        url: str,
+        request_socket: socket.socket,
+        attempt_headers: dict[str, str],
+        sent: threading.Event,
+        confirmed: threading.Event,
     ) -> Iterator[None]:
         """Shuts ``request_socket`` down once ``url`` stops confirming that it is the leader.
 
-        Sets ``confirmed`` at its first confirmation.
+        It does so too if the leader does not know of an attempt that is ``sent``, whose connection
+        must then be silent. Sets ``confirmed`` at the leader's first confirmation.
         """
         finished = threading.Event()
 
         def probe_leader() -> None:
+            active_time = time.monotonic()
             while not finished.wait(_PROBE_INTERVAL_SECONDS):
-                if not self._is_leader(url):
+                is_leader, may_be_active = self._fetch_health(url, attempt_headers)
+                if may_be_active or not sent.is_set():
+                    active_time = time.monotonic()
+                if not is_leader or time.monotonic() - active_time > _LOST_ATTEMPT_SECONDS:
                     with contextlib.suppress(OSError):
                         request_socket.shutdown(socket.SHUT_RDWR)
                     return
@@ -175,13 +195,16 @@ class Transport:
         finally:
             finished.set()
 
-    def _is_leader(self, url: str) -> bool:
+    def _fetch_health(self, url: str, attempt_headers: dict[str, str]) -> tuple[bool, bool]:
+        """Returns whether ``url`` is the leader, and whether it may be working on the attempt."""
         try:
             with self._open_connection(url) as connection:
-                connection.request("GET", "/health")
-                return bool(json.load(connection.getresponse())["leader"])
+                connection.request("GET", "/health", headers=attempt_headers)
+                response = connection.getresponse()
+                may_be_active = response.getheader("Keymine-Attempt-Active") != "false"
+                return bool(json.load(response)["leader"]), may_be_active
         except (OSError, ValueError, http.client.HTTPException):
-            return False
+            return False, False
 
     @contextlib.contextmanager
     def _open_connection(self, url: str) -> Iterator[http.client.HTTPConnection]:

@@ -1,5 +1,7 @@
 package dev.keymine.cli;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -36,8 +38,10 @@ class ScriptedCoordinatorTest {
   /** Longer than the client's timeout for one read of a response body. */
   private static final Duration VERIFICATION_TIME = Duration.ofSeconds(62);
 
-  /** Longer than the client's first timeout for a GET, which is 90 s. */
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(100);
+  /** Longer than the client's, which is 30 s. */
+  private static final Duration LOST_ATTEMPT_TIMEOUT = Duration.ofSeconds(40);
+
+  private final Set<String> activeAttemptIds = ConcurrentHashMap.newKeySet();
 
   @TempDir Path directory;
   private final List<HttpServer> servers = new ArrayList<>();
@@ -83,26 +87,25 @@ class ScriptedCoordinatorTest {
     assertBackupEquals(backup);
   }
 
-  /** Any exit status would do, since a repeated change could undo another user's later one. */
+  /** A repeated change could undo another user's later one. */
   @Test
-  @ExpectedFailure(bug = "X46", message = "the command has ended")
-  void endsAChangeWhoseConnectionIsSilent() throws IOException {
+  void endsAChangeWhoseConnectionIsSilentOnceTheLeaderHasFinishedIt() throws IOException {
     startCoordinator(
         "coordinator-0",
         exchange -> {
-          if (requestCount.incrementAndGet() == 1) {
-            Futures.await(testEnd);
-          }
-          sendJson(exchange, 200, "{}");
+          requestCount.incrementAndGet();
+          activeAttemptIds.add(exchange.getRequestHeaders().getFirst("Keymine-Attempt-Id"));
+          Futures.await(testEnd);
         });
     FutureTask<CommandResult> command = new FutureTask<>(() -> runCommand("user", "revoke", "ana"));
     Thread.startVirtualThread(command);
+    assertThat(Conditions.pollCondition(command::isDone, LOST_ATTEMPT_TIMEOUT)).isFalse();
 
-    boolean hasEnded = Conditions.pollCondition(command::isDone, SILENCE_TIMEOUT);
-    testEnd.complete(true);
-    Futures.await(command);
-    assertThat(requestCount).hasPositiveValue();
-    assertThat(hasEnded).as("the command has ended").isTrue();
+    activeAttemptIds.clear();
+
+    assertThat(Conditions.pollCondition(command::isDone, LOST_ATTEMPT_TIMEOUT)).isTrue();
+    assertThat(Futures.await(command).toString()).contains("may or may not have been executed");
+    assertThat(requestCount).hasValue(1);
   }
 
   @Test
@@ -191,7 +194,15 @@ class ScriptedCoordinatorTest {
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(Thread::startVirtualThread);
     server.createContext(
-        "/health", exchange -> sendJson(exchange, 200, "{'id': '" + id + "', 'leader': true}"));
+        "/health", exchange -> {
+          String attemptId = exchange.getRequestHeaders().getFirst("Keymine-Attempt-Id");
+          if (attemptId != null) {
+            exchange
+                .getResponseHeaders()
+                .set("Keymine-Attempt-Active", String.valueOf(activeAttemptIds.contains(attemptId)));
+          }
+          sendJson(exchange, 200, "{'id': '" + id + "', 'leader': true}");
+        });
     server.createContext("/api", handler);
     server.start();
     servers.add(server);

@@ -1,5 +1,8 @@
 package dev.keymine.client;
 
+import dev.keymine.common.ErrorCode;
+import java.util.concurrent.ThreadLocalRandom;
+import java.time.Duration;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.security.NodeCredentials;
@@ -47,6 +50,12 @@ final class CoordinatorConnector {
 
   private static final int GET_TIMEOUT_FACTOR = 4;
 
+  /** How long the leader may not know of a request that changes something, and was sent whole. */
+  private static final Duration LOST_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final String ATTEMPT_ID_HEADER = "Keymine-Attempt-Id";
+  private static final String ATTEMPT_ACTIVE_HEADER = "Keymine-Attempt-Active";
+
   private final ClientConfig config;
   private int getTimeoutMillis = FIRST_GET_TIMEOUT_MILLIS;
   private @Nullable SSLSocketFactory socketFactory;
@@ -77,32 +86,76 @@ final class CoordinatorConnector {
     }
   }
 
+  /** One transmission of a request. Thread-safe. */
+  private static final class Attempt {
+    /** Null for a GET. */
+    final @Nullable String id;
+
+    /** A proxy may forward a body only once it is whole. */
+    volatile boolean isSent;
+
+    /** The last time at which the leader may have been working on it. */
+    volatile long activeNanos = System.nanoTime();
+
+    Attempt(ApiRequest request) {
+      id =
+          request.method().equals("GET")
+              ? null
+              : Long.toHexString(ThreadLocalRandom.current().nextLong());
+    }
+
+    void addHeader(HttpURLConnection connection) {
+      if (id != null) {
+        connection.setRequestProperty(ATTEMPT_ID_HEADER, id);
+      }
+    }
+
+    /** A coordinator of an earlier release does not send the header. */
+    void recordProbe(HttpURLConnection probe) {
+      if (!isSent || !"false".equals(probe.getHeaderField(ATTEMPT_ACTIVE_HEADER))) {
+        activeNanos = System.nanoTime();
+      }
+    }
+
+    boolean isLost() {
+      return id != null && System.nanoTime() - activeNanos > LOST_ATTEMPT_TIMEOUT.toNanos();
+    }
+  }
+
   CoordinatorConnector(ClientConfig config) {
     this.config = config;
   }
 
   /**
    * Sends the request. It waits as long as the coordinator says that it is the leader, so a scan
-   * may take any time, while a paused or partitioned coordinator is abandoned within seconds. A GET
-   * also has a timeout, for a connection that alone is silent. Other requests have none, because a
-   * repeated scan reads its files again.
+   * may take any time, while a paused or partitioned coordinator is abandoned within seconds. If
+   * only its own connection is silent, a GET times out. Any other request throws {@code
+   * UNAVAILABLE} once the leader is not working on it, since a late repetition could undo another
+   * user's change.
    *
    * @param streamed whether to return once the header has arrived, and not the whole body
    */
   Response sendRequest(String baseUrl, ApiRequest request, boolean streamed) throws IOException {
     leaderConfirmed = false;
     int timeoutMillis = request.method().equals("GET") ? getTimeoutMillis : 0;
+    Attempt attempt = new Attempt(request);
     FutureTask<Response> response =
-        new FutureTask<>(() -> exchangeMessages(baseUrl, request, streamed, timeoutMillis));
+        new FutureTask<>(() -> exchangeMessages(baseUrl, request, attempt, streamed, timeoutMillis));
     Thread.ofPlatform().daemon().name("api-request").start(response);
     try {
       while (true) {
         try {
           return response.get(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException stillWaiting) {
-          String leaderUrl = findLeader(baseUrl, response);
+          String leaderUrl = findLeader(baseUrl, attempt, response);
           if (!baseUrl.equals(leaderUrl) && response.cancel(true)) {
             throw new LeaderLostException(leaderUrl);
+          }
+          if (attempt.isLost() && response.cancel(true)) {
+            throw new KeymineException(
+                ErrorCode.UNAVAILABLE,
+                "The connection to %s has been silent for %d s. The request may or may not have been executed"
+                    .formatted(baseUrl, LOST_ATTEMPT_TIMEOUT.toSeconds()));
           }
           leaderConfirmed |= !response.isDone();
         }
@@ -130,11 +183,12 @@ final class CoordinatorConnector {
   }
 
   private Response exchangeMessages(
-      String baseUrl, ApiRequest request, boolean streamed, int timeoutMillis) throws IOException {
+      String baseUrl, ApiRequest request, Attempt attempt, boolean streamed, int timeoutMillis) throws IOException {
     HttpURLConnection connection = createConnection(baseUrl + request.target());
     connection.setReadTimeout(timeoutMillis);
     connection.setRequestMethod(request.method());
     connection.setRequestProperty("Authorization", "Bearer " + config.token());
+    attempt.addHeader(connection);
     byte[] requestBody =
         request.body() == null ? null : request.body().format().getBytes(StandardCharsets.UTF_8);
     if (requestBody != null) {
@@ -167,6 +221,7 @@ final class CoordinatorConnector {
         Files.copy(request.file(), output);
       }
     }
+    attempt.isSent = true;
     int status = connection.getResponseCode();
     if (status != HttpURLConnection.HTTP_NO_CONTENT
         && connection.getContentLengthLong() < 0
@@ -197,9 +252,9 @@ final class CoordinatorConnector {
    * Asks {@code baseUrl} whether it is the leader. While it is silent, the other coordinators are
    * asked too, so that a paused leader is abandoned as soon as it has a successor.
    */
-  private @Nullable String findLeader(String baseUrl, Future<Response> response)
+  private @Nullable String findLeader(String baseUrl, Attempt attempt, Future<Response> response)
       throws InterruptedException, ExecutionException {
-    Future<Boolean> ownProbe = startProbe(baseUrl);
+    Future<Boolean> ownProbe = startProbe(baseUrl, attempt);
     Map<String, Future<Boolean>> otherProbes = new HashMap<>();
     while (!response.isDone()) {
       try {
@@ -211,7 +266,7 @@ final class CoordinatorConnector {
             if (probe != null && probe.get()) {
               return url;
             }
-            otherProbes.put(url, startProbe(url));
+            otherProbes.put(url, startProbe(url, /* attempt= */ null));
           }
         }
       }
@@ -219,24 +274,34 @@ final class CoordinatorConnector {
     return baseUrl;
   }
 
-  private Future<Boolean> startProbe(String baseUrl) {
-    FutureTask<Boolean> probe = new FutureTask<>(() -> isLeader(baseUrl));
+  private Future<Boolean> startProbe(String baseUrl, @Nullable Attempt attempt) {
+    FutureTask<Boolean> probe = new FutureTask<>(() -> isLeader(baseUrl, attempt));
     Thread.ofPlatform().daemon().name("api-probe").start(probe);
     return probe;
   }
 
   /** Returns the coordinator's {@code /health}, without a retry. */
   JsonObject fetchHealth(String baseUrl) throws IOException {
+    return fetchHealth(baseUrl, /* attempt= */ null);
+  }
+
+  private JsonObject fetchHealth(String baseUrl, @Nullable Attempt attempt) throws IOException {
     HttpURLConnection connection = createConnection(baseUrl + "/health");
     connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+    if (attempt != null) {
+      attempt.addHeader(connection);
+    }
     try (InputStream body = connection.getInputStream()) {
+      if (attempt != null) {
+        attempt.recordProbe(connection);
+      }
       return JsonObject.parse(body.readAllBytes());
     }
   }
 
-  private boolean isLeader(String baseUrl) {
+  private boolean isLeader(String baseUrl, @Nullable Attempt attempt) {
     try {
-      return fetchHealth(baseUrl).getBoolean("leader");
+      return fetchHealth(baseUrl, attempt).getBoolean("leader");
     } catch (IOException | KeymineException failure) {
       return false;
     }

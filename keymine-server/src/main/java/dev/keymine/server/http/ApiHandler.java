@@ -1,5 +1,7 @@
 package dev.keymine.server.http;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import dev.keymine.api.cluster.User;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
@@ -32,6 +34,8 @@ final class ApiHandler extends Handler.Abstract {
   private static final int MAX_REQUESTS_PER_USER_UNDER_LOAD = 4;
   private static final Pattern LONG_POLL_TARGET =
       Pattern.compile("/api/v1/jobs/[^/?]+\\?wait_millis=\\d+");
+  private static final String ATTEMPT_ID_HEADER = "Keymine-Attempt-Id";
+  private static final String ATTEMPT_ACTIVE_HEADER = "Keymine-Attempt-Active";
   private static final String BEARER_PREFIX = "Bearer ";
   private static final HttpFields SECURITY_HEADERS =
       HttpFields.build()
@@ -55,6 +59,9 @@ final class ApiHandler extends Handler.Abstract {
   private final RequestLimiter largeBodyLimiter =
       new RequestLimiter(
           MAX_LARGE_BODIES_PER_USER, "requests with a large body", LARGE_BODY_TIMEOUT);
+
+  /** Of the requests in progress. A client tells a long request from a silent connection by it. */
+  private final Set<String> activeAttemptIds = ConcurrentHashMap.newKeySet();
 
   ApiHandler(ClusterService service) {
     this.service = service;
@@ -84,9 +91,29 @@ final class ApiHandler extends Handler.Abstract {
           .uncaughtExceptionHandler((_, failure) -> callback.failed(failure))
           .start(() -> answerRequest(request, response, callback));
     } else {
-      answerRequest(request, response, callback);
+      answerAttempt(request, response, callback);
     }
     return true;
+  }
+
+  /** A GET with an attempt's id asks about that attempt, and any other method is the attempt. */
+  private void answerAttempt(Request request, Response response, Callback callback) {
+    String attemptId = request.getHeaders().get(ATTEMPT_ID_HEADER);
+    boolean isRegistered = false;
+    if (attemptId != null && request.getMethod().equals("GET")) {
+      response
+          .getHeaders()
+          .put(ATTEMPT_ACTIVE_HEADER, Boolean.toString(activeAttemptIds.contains(attemptId)));
+    } else if (attemptId != null) {
+      isRegistered = activeAttemptIds.add(attemptId);
+    }
+    try {
+      answerRequest(request, response, callback);
+    } finally {
+      if (isRegistered) {
+        activeAttemptIds.remove(attemptId);
+      }
+    }
   }
 
   private static boolean isLongPoll(Request request) {

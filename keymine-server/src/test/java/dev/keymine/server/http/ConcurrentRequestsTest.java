@@ -1,5 +1,8 @@
 package dev.keymine.server.http;
 
+import java.io.UncheckedIOException;
+import java.net.URLConnection;
+import java.net.URI;
 import static dev.keymine.testsupport.Conditions.TIMEOUT;
 import static dev.keymine.testsupport.Conditions.pollCondition;
 import static dev.keymine.testsupport.Conditions.waitUntil;
@@ -83,9 +86,33 @@ class ConcurrentRequestsTest {
     assertAnswersOthers();
   }
 
+  @Test
+  void tellsWhetherAnAttemptIsInProgress() throws IOException {
+    var _ = sendRequest("DELETE /api/v1/snapshots/orders", "user", "Keymine-Attempt-Id: first\r\n");
+    waitUntil("the request waits", () -> waitingCount.get() == 1);
+    assertThat(readAttemptState("first")).isEqualTo("true");
+    assertThat(readAttemptState("second")).isEqualTo("false");
+
+    release.countDown();
+
+    waitUntil("the attempt has ended", () -> readAttemptState("first").equals("false"));
+  }
+
+  private String readAttemptState(String attemptId) {
+    try {
+      URLConnection probe =
+          URI.create("http://127.0.0.1:" + server.getPort() + "/health").toURL().openConnection();
+      probe.setRequestProperty("Keymine-Attempt-Id", attemptId);
+      probe.getInputStream().close();
+      return probe.getHeaderField("Keymine-Attempt-Active");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void sendWaitingRequests(String target) throws IOException {
     for (int i = 0; i < REQUEST_COUNT; i++) {
-      var _ = sendRequest(target, "user-" + i % 4);
+      var _ = sendRequest("GET " + target, "user-" + i % 4, "");
     }
     var _ = pollCondition(() -> authenticatedCount.get() == REQUEST_COUNT, TIMEOUT);
   }
@@ -95,23 +122,22 @@ class ConcurrentRequestsTest {
       BufferedReader response =
           new BufferedReader(
               new InputStreamReader(
-                  sendRequest(target, "other").getInputStream(), StandardCharsets.UTF_8));
+                  sendRequest("GET " + target, "other", "").getInputStream(), StandardCharsets.UTF_8));
       assertThat(response.readLine()).as(target).startsWith("HTTP/1.1 200");
     }
   }
 
-  private Socket sendRequest(String target, String token) throws IOException {
+  private Socket sendRequest(String methodAndTarget, String token, String headers) throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
     sockets.add(socket);
     socket.setSoTimeout((int) TIMEOUT.toMillis());
     socket
         .getOutputStream()
         .write(
-            ("GET "
-                    + target
+            (methodAndTarget
                     + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "
                     + token
-                    + "\r\n\r\n")
+                    + "\r\n" + headers + "\r\n")
                 .getBytes(StandardCharsets.UTF_8));
     return socket;
   }
