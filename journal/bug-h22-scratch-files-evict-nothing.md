@@ -15,15 +15,15 @@ The limits of a result and of a listing evict when they are reached, but not if 
 | Left as it is | Because |
 |---|---|
 | Baselines evict nothing | They are a cache themselves, and a failed write costs only time |
-| Uploads evict nothing | The leader places them by each worker's reported free space, and refuses one for which too few have room |
+
+Uploads were refused by the leader, which saw only the free space. Heartbeats now have the size of the cache too, a worker that needs it is chosen last, and each chunk evicts for the rest of its file.
+The leader cannot tell idle cache from used cache, so the write can still fail with `disk_full`.
 
 ## Tests
 
-`FullDiskEvictionTest` runs a listing, a join and a large result on a real, full file system; all three ended with `disk_full` before the fix. Its fourth case requires that an oversized listing evicts nothing.
+`FullDiskEvictionTest` runs a listing, a join and a large result on a real, full file system; all three ended with `disk_full` before the fix. Its fourth case requires that an oversized listing evicts nothing, and its fifth is an upload.
 `FullScratchDiskTest` fills the disk in the middle of a download. The eviction for a checkpoint has no test of its own.
 
 ## Cost
 
 A job with large scratch files can evict other snapshots' columns, which their next job encodes again. A result that turns out to fit no disk does so too, since its size is unknown while it grows.
-
-**Test of the remainder.** `FullDiskEvictionTest.evictsIdleCacheForAnUpload` is expected to fail.

@@ -32,19 +32,10 @@ class FullDiskEvictionTest {
   private static final String WORKER_ID = "worker-0";
 
   @ParameterizedTest
-  @ValueSource(classes = {Listing.class, Join.class, LargeResult.class, OversizedListing.class})
-  void evictsIdleCacheForAJobThatThenFits(Class<?> mainClass, @TempDir Path directory)
+  @ValueSource(
+      classes = {Listing.class, Join.class, LargeResult.class, OversizedListing.class, Upload.class})
+  void evictsIdleCacheForAFileThatThenFits(Class<?> mainClass, @TempDir Path directory)
       throws Exception {
-    runOnSmallDisk(mainClass, directory);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "H22", message = "bytes of free disk space")
-  void evictsIdleCacheForAnUpload(@TempDir Path directory) throws Exception {
-    runOnSmallDisk(Upload.class, directory);
-  }
-
-  private static void runOnSmallDisk(Class<?> mainClass, Path directory) throws Exception {
     Path disk = Files.createDirectory(directory.resolve("disk"));
     Files.createSymbolicLink(
         Files.createDirectory(directory.resolve("state")).resolve(WORKER_ID), disk);

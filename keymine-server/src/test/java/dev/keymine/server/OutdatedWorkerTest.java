@@ -38,7 +38,7 @@ class OutdatedWorkerTest {
               List.of(),
               List.of(),
               List.of(),
-              new WorkerReport(Version.CURRENT + "0", 1, 1, 0),
+              new WorkerReport(Version.CURRENT + "0", 1, 1, 0, 0),
               null);
       assertThatThrownBy(() -> outdated.call("coordinator-0", heartbeat))
           .hasMessageContaining("one version");
@@ -74,7 +74,7 @@ class OutdatedWorkerTest {
               List.of(),
               List.of(),
               List.of(),
-              new WorkerReport(Version.CURRENT, 1, 1, 0),
+              new WorkerReport(Version.CURRENT, 1, 1, 0, 0),
               null));
       api.getCluster().waitForLiveWorkers(1);
       Files.writeString(api.getCluster().getDataRoot("worker-0").resolve("table.csv"), "id\n1\n");

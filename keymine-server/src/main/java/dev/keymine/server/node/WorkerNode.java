@@ -190,7 +190,7 @@ public final class WorkerNode implements AutoCloseable {
     router.setFailureListener(
         failure -> checkDiskAfterFailure(failure, System.nanoTime() - DISK_FAULT_WINDOW.toNanos()));
     engine.registerHandlers(router);
-    uploads.registerHandlers(router);
+    uploads.registerHandlers(router, context.disk());
     router.register(CopyUpload.class, new UploadFetcher(transport, uploads)::fetchCopy);
     lifetime
         .addResource(
@@ -254,7 +254,7 @@ public final class WorkerNode implements AutoCloseable {
             engine::listSegments,
             context.memory()::getReservedBytes,
             new StealMeter(),
-            config.engine().cacheDirectory()));
+            context.disk()));
   }
 
   private WorkerStatus readStatus(

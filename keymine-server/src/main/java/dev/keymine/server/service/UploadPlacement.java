@@ -104,13 +104,20 @@ record UploadPlacement(ClusterState state, WorkerDirectory directory) {
         .toList();
   }
 
+  /** A worker that must evict from its cache comes last, since a job may be using that. */
   private List<String> listTargets(long sizeBytes) {
-    return listLiveWorkers().stream()
-        .filter(workerId -> {
-          WorkerReport report = directory.findReport(workerId);
-          return report != null && report.diskFreeBytes() > sizeBytes;
-        })
-        .toList();
+    List<String> freeIds = new ArrayList<>();
+    List<String> evictingIds = new ArrayList<>();
+    for (String workerId : listLiveWorkers()) {
+      WorkerReport report = directory.findReport(workerId);
+      if (report != null
+          && report.diskTotalBytes() > 0
+          && report.diskFreeBytes() + report.cachedBytes() > sizeBytes) {
+        (report.diskFreeBytes() > sizeBytes ? freeIds : evictingIds).add(workerId);
+      }
+    }
+    freeIds.addAll(evictingIds);
+    return freeIds;
   }
 
   private String getHost(String workerId) {

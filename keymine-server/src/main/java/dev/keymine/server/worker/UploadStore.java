@@ -1,5 +1,6 @@
 package dev.keymine.server.worker;
 
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.api.snapshot.Upload;
 import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.common.ErrorCode;
@@ -77,8 +78,14 @@ public final class UploadStore implements DataRoot {
     this.syncer = syncer;
   }
 
-  public void registerHandlers(RequestRouter router) {
-    router.register(WriteUploadChunk.class, this::writeChunk);
+  /** An upload evicts from the cache of {@code disk}. */
+  public void registerHandlers(RequestRouter router, SharedDisk disk) {
+    router.register(
+        WriteUploadChunk.class,
+        chunk -> {
+          var _ = disk.freeSpace(chunk.upload().sizeBytes() - chunk.offset());
+          return writeChunk(chunk);
+        });
     router.register(ReadUploadChunk.class, this::readChunk);
     router.register(RestoreUploadFile.class, this::restoreFile);
     router.register(ListUploads.class, _ -> new ListUploads.Reply(listUploads()));

@@ -1,5 +1,6 @@
 package dev.keymine.server.worker;
 
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -9,7 +10,6 @@ import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.WorkerRegistration;
 import java.lang.System.Logger.Level;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
@@ -27,7 +27,7 @@ public record WorkerAgent(
     Supplier<List<StoredSplits>> segments,
     LongSupplier reservedMemoryBytes,
     DoubleSupplier stolenCpuShare,
-    Path cacheDirectory) {
+    SharedDisk disk) {
   private static final System.Logger LOGGER = System.getLogger(WorkerAgent.class.getName());
 
   /** Runs until the thread is interrupted, or throws {@code CONFLICT} if the id is in use. */
@@ -48,8 +48,9 @@ public record WorkerAgent(
                     segments.get(),
                     new WorkerReport(
                         Version.CURRENT,
-                        cacheDirectory.toFile().getUsableSpace(),
-                        cacheDirectory.toFile().getTotalSpace(),
+                        disk.getDirectory().toFile().getUsableSpace(),
+                        disk.getDirectory().toFile().getTotalSpace(),
+                        disk.getCachedBytes(),
                         stolenCpuShare.getAsDouble()),
                     watermarkFile.findWatermark()));
         if (reply.membership() != null) {

@@ -43,7 +43,7 @@ class WorkerRequestsTest {
         List.of(),
         List.of(),
         List.of(),
-        new WorkerReport(version, 1, 1, 0),
+        new WorkerReport(version, 1, 1, 0, 0),
         null);
   }
 }
