@@ -12,6 +12,7 @@
 
 **Cost.** A platform thread for each retry. Reads that take over 5 s overlap.
 
-**Limits.** While 64 reads of one cache hang, it starts no other. Deleting or evicting a hung file still waits for its read.
+**Limits.** While 64 reads of one cache hang, it starts no other.
 
-**Expected failure.** `CacheReadErrorTest.dropsASnapshotWhileARetryHoldsTheLockOfItsFile`.
+**Deletion.** A read held the lock of its file, so deleting or evicting that file blocked the whole cache. A read of a published file now borrows the descriptor, and holds only a lock of its own.
+`dropsASnapshotWhileAReadOfItsFileHangs` replaces a test that held the file's lock itself, which no read does any longer. It hangs a real read on a named pipe. If the whole disk hangs, the unlink blocks too, and [the worker counts as down](bug-h23-hung-disks.md).

@@ -35,6 +35,9 @@ public final class CacheFile {
   private final CacheDirectory directory;
   private final boolean scratch;
 
+  /** Held during a read of a published file, and taken before the lock of this object. */
+  private final Object publishedReadLock = new Object();
+
   @GuardedBy("this")
   private @Nullable Path path;
 
@@ -240,22 +243,61 @@ public final class CacheFile {
     }
   }
 
-  private synchronized void readWithSharedHandle(long position, byte[] data) throws IOException {
-    checkOpen();
-    if (handle == null) {
-      try {
-        handle = new RandomAccessFile(getOpenPath().toFile(), "r");
-      } catch (FileNotFoundException e) {
-        // RandomAccessFile throws this for every errno. The access check needs no descriptor.
-        throw Files.isReadable(getOpenPath()) ? new OpenException(e) : e;
+  private void readWithSharedHandle(long position, byte[] data) throws IOException {
+    synchronized (this) {
+      checkOpen();
+      if (!isPublished()) {
+        handle = handle == null ? openReader() : handle;
+        try {
+          handle.seek(position);
+          handle.readFully(data);
+          return;
+        } finally {
+          closeHandleWithoutPermit();
+        }
       }
-      var _ = isPublished() && tryAcquirePermit();
     }
-    try {
-      handle.seek(position);
-      handle.readFully(data);
-    } finally {
-      closeHandleWithoutPermit();
+    readPublishedFile(position, data);
+  }
+
+  /** Borrows {@link #handle}, so that a read that hangs does not block the file's deletion. */
+  private void readPublishedFile(long position, byte[] data) throws IOException {
+    synchronized (publishedReadLock) {
+      RandomAccessFile reader;
+      synchronized (this) {
+        checkOpen();
+        reader = handle;
+        handle = null;
+      }
+      reader = reader == null ? openReader() : reader;
+      try {
+        reader.seek(position);
+        reader.readFully(data);
+      } finally {
+        returnSharedHandle(reader);
+      }
+    }
+  }
+
+  private synchronized void returnSharedHandle(RandomAccessFile reader) {
+    handle = reader;
+    if (closed || (!hasPermit && !tryAcquirePermit())) {
+      closeSharedHandle();
+    }
+  }
+
+  private RandomAccessFile openReader() throws IOException {
+    while (true) {
+      Path name = getOpenPath();
+      try {
+        return new RandomAccessFile(name.toFile(), "r");
+      } catch (FileNotFoundException e) {
+        // Otherwise that link has just been removed.
+        if (name.equals(getOpenPath())) {
+          // RandomAccessFile throws this for every errno. The access check needs no descriptor.
+          throw Files.isReadable(name) ? new OpenException(e) : e;
+        }
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.keymine.engine.encoding.store;
 
+import java.io.RandomAccessFile;
+import java.util.Arrays;
 import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.CODES;
 import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.ENCODING;
 import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.SHARD_KEY;
@@ -203,20 +205,24 @@ class CacheReadErrorTest {
     }
   }
 
-  /** A read holds the lock of its file, and the cache holds its own while it deletes the file. */
+  /** The file becomes a named pipe, whose opening blocks until it has a writer. */
   @Test
-  @ExpectedFailure(bug = "H42", message = "the deletion is not blocked")
-  void dropsASnapshotWhileARetryHoldsTheLockOfItsFile() throws InterruptedException {
-    BlockStore store = blocks.createPersistentStore(0);
-    shards.addFile(SHARD_KEY, CacheDescriptorsTest.createColumnFile(store));
+  void dropsASnapshotWhileAReadOfItsFileHangs() throws Exception {
+    Path file = addFile(FileKind.SHARD);
+    Path pipe = path.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    injectFault(file, pipe);
+    Thread read = Thread.ofPlatform().start(() -> assertReadFails(FileKind.SHARD));
     Thread deletion = new Thread(() -> shards.dropSnapshot(SHARD_KEY.snapshotId()));
     try {
-      synchronized (store.getFile()) {
-        deletion.start();
-        assertThat(deletion.join(Duration.ofSeconds(3))).as("the deletion is not blocked").isTrue();
-      }
+      waitUntil(() -> Arrays.toString(read.getStackTrace()).contains("RandomAccessFile.open"));
+      deletion.start();
+
+      assertThat(deletion.join(Duration.ofSeconds(10))).as("the deletion is not blocked").isTrue();
+      assertThat(directory.recoverFiles()).isEmpty();
     } finally {
-      deletion.join();
+      new RandomAccessFile(pipe.toFile(), "rw").close();
+      read.join();
     }
   }
 
