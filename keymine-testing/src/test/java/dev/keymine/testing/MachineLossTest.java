@@ -547,6 +547,31 @@ class MachineLossTest {
     }
   }
 
+  /** The search waits meanwhile, so only the copies show that the worker is slow. */
+  @Test
+  void takesTheThirdCopiesOfASlowWorkerFromItsSecondOnes() throws IOException {
+    try (Scenario scenario = new Scenario(root, 8)) {
+      Snapshot snapshot = scenario.createSnapshot(table, 1);
+      AtomicInteger thirdCopyCount = new AtomicInteger();
+      scenario.delivery =
+          message -> {
+            if (message.request() instanceof SegmentProtocol.CopySegment copy
+                && copy.sourceWorkerId().equals(VICTIM_ID)) {
+              thirdCopyCount.addAndGet(copy.urgent() ? 0 : 1);
+              Futures.sleep(Duration.ofSeconds(1));
+            }
+            return scenario.cluster.network.deliverMessage(message);
+          };
+      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
+      scenario.waitUntilRedundant(snapshot, snapshot.countRows(), 2);
+      scenario.resumeSearch();
+
+      assertExact(job, table);
+      // The first four of its 16 segments may be planned while their times are being recorded.
+      assertThat(thirdCopyCount).hasValueLessThanOrEqualTo(4);
+    }
+  }
+
   @Test
   void movesTheRowsOfAHolderWithASlowLink() throws IOException {
 

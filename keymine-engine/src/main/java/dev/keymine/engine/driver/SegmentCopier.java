@@ -1,5 +1,6 @@
 package dev.keymine.engine.driver;
 
+import dev.keymine.engine.encoding.copy.SenderSpeeds;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.SplitPlacement;
 import dev.keymine.engine.cluster.WorkerRegistry;
@@ -40,6 +41,9 @@ final class SegmentCopier {
 
   private static final int MAX_BACKOFF_EXPONENT = 6;
 
+  /** Fewer sources have no median that shows which of them is slow. */
+  private static final int MIN_COMPARED_SOURCE_COUNT = 3;
+
   private record RouteBackoff(int count, long retryNanos) {}
 
   private final JobContext job;
@@ -51,6 +55,9 @@ final class SegmentCopier {
   private final Map<CopyPlanner.Route, RouteBackoff> backoffs = new ConcurrentHashMap<>();
   private final Map<String, Long> reportedCounts = new HashMap<>();
   private Set<String> slowIds = Set.of();
+
+  /** By source, the sum of the urgent copies that {@link #recordSpeeds} has not taken. */
+  private final Map<String, SenderSpeeds.Measurement> copyTimes = new ConcurrentHashMap<>();
 
   /** The workers that may receive copies, as of the latest round. */
   private volatile Set<String> targetIds = Set.of();
@@ -84,9 +91,10 @@ final class SegmentCopier {
     }
   }
 
-  /** Runs a round at once when the workers change, and otherwise at an interval. */
+  /** Runs a round at once when the workers or the slow ones change, and otherwise at an interval. */
   private void followChanges(CopyQueue queue) throws InterruptedException {
     List<WorkerCapacity> knownWorkers = List.of();
+    Set<String> knownSlowIds = Set.of();
     long knownEndedCount = 0;
     long roundEndNanos = System.nanoTime();
     while (true) {
@@ -99,8 +107,10 @@ final class SegmentCopier {
         knownWorkers = List.of();
         job.listener.reportReleasedWorkers(Set.of());
       } else if (!reachable.equals(knownWorkers)
+          || !placement.speeds.listSlowIds().equals(knownSlowIds)
           || System.nanoTime() - roundEndNanos >= intervalNanos) {
         knownWorkers = reachable;
+        knownSlowIds = placement.speeds.listSlowIds();
         knownEndedCount = endedCount;
         try {
           runRound(queue, isLongJob);
@@ -117,6 +127,7 @@ final class SegmentCopier {
   private void runRound(CopyQueue queue, boolean isLongJob) {
     // The inventory may lack the copies that end while it is collected.
     List<CopyPlanner.Copy> pendingCopies = queue.listPendingCopies();
+    recordSpeeds(pendingCopies);
     TableCopies.Location basis = copies.getLocation();
     workers.pingUnresponsiveWorkers();
     SplitInventory inventory = copies.collectInventory(basis.encoding().id());
@@ -136,6 +147,21 @@ final class SegmentCopier {
     // In the planned order, many sources would send to the same target at once.
     Collections.shuffle(planned);
     planned.forEach(queue::addCopy);
+  }
+
+  /**
+   * The first copies show a slow worker before any scan of the search ends, which spares it the
+   * third ones. They count as one scan once each source has finished some.
+   */
+  private void recordSpeeds(List<CopyPlanner.Copy> pendingCopies) {
+    if (pendingCopies.stream()
+        .allMatch(copy -> !copy.urgent() || copyTimes.containsKey(copy.route().sourceId()))) {
+      List<SenderSpeeds.Measurement> sources =
+          List.copyOf(copyTimes.keySet()).stream().map(copyTimes::remove).toList();
+      if (sources.size() >= MIN_COMPARED_SOURCE_COUNT) {
+        placement.speeds.recordScan(sources);
+      }
+    }
   }
 
   private void reportRedundancy(SplitInventory inventory) {
@@ -193,6 +219,7 @@ final class SegmentCopier {
     CopyPlanner.Route route = copy.route();
     Encoding encoding = copies.getLocation().encoding();
     int segmentId = placement.layout.getSegmentId(copy.position());
+    long startNanos = System.nanoTime();
     try {
       // The driver's client would blame the target for a source that does not answer.
       transport.call(
@@ -204,6 +231,15 @@ final class SegmentCopier {
               route.sourceId(),
               copy.urgent()));
       job.statistics.addCount("copied_segments", 1);
+      if (copy.urgent()) {
+        copyTimes.merge(
+            route.sourceId(),
+            new SenderSpeeds.Measurement(
+                route.sourceId(),
+                placement.layout.countRowsAt(copy.position()),
+                System.nanoTime() - startNanos),
+            SenderSpeeds.Measurement::addMeasurement);
+      }
     } catch (KeymineException e) {
       if (!Thread.currentThread().isInterrupted()) {
         recordFailure(route, e);

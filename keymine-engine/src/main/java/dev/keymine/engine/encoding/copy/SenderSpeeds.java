@@ -1,5 +1,8 @@
 package dev.keymine.engine.encoding.copy;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Set;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,7 +37,11 @@ public final class SenderSpeeds {
   private static final double MIN_HEALTHY_PULL_SPEED = 0.3;
 
   /** {@code size} counts the rows of a scan, or the bytes of a pull. */
-  public record Measurement(String workerId, long size, long elapsedNanos) {}
+  public record Measurement(String workerId, long size, long elapsedNanos) {
+    public Measurement addMeasurement(Measurement other) {
+      return new Measurement(workerId, size + other.size, elapsedNanos + other.elapsedNanos);
+    }
+  }
 
   private record Times(double expectedNanos, double actualNanos) {
     double getSpeed() {
@@ -128,6 +135,13 @@ public final class SenderSpeeds {
   /** Returns 1 for a healthy or unmeasured worker, and less for a slow one. */
   public double getSpeed(String workerId) {
     return Math.min(scans.getSpeed(workerId), pulls.getSpeed(workerId));
+  }
+
+  public Set<String> listSlowIds() {
+    return Stream.of(scans, pulls)
+        .flatMap(history -> history.timesByWorker.keySet().stream())
+        .filter(workerId -> getSpeed(workerId) < 1)
+        .collect(Collectors.toSet());
   }
 
   /** Returns whether the reducers wait for the slices of {@code holderId}. */
