@@ -1,5 +1,9 @@
 package dev.keymine.testing;
 
+import dev.keymine.engine.runtime.ReadUsage;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Arrays;
+import java.util.Set;
 import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,6 +85,50 @@ class StragglerTest {
           .isEqualTo(NearMissTable.listExpectedItems(table));
       assertThat(lost).isTrue();
       assertThat(finishedRanges).doesNotHaveDuplicates();
+    }
+  }
+
+  /** The holder still serves pulls, so only one stage has a failure of its own. */
+  @Test
+  void startsNoTaskOnTheOutputOfAnUnresponsiveHolder() throws IOException {
+    try (FaultyCluster cluster = new FaultyCluster(directory, 3, FaultyCluster.Resources.DEFAULT)) {
+      cluster.writeShards(table, 2);
+      Snapshot snapshot = cluster.createSnapshot("snapshot");
+      SearchConfig config =
+          NearMissTable.createConfigBuilder(SearchConfig.ShuffleMode.WIDE, 128).build();
+      Set<Long> stageIds = ConcurrentHashMap.newKeySet();
+      AtomicBoolean hasFailed = new AtomicBoolean();
+      AtomicBoolean isKnownAsFailed = new AtomicBoolean();
+      AtomicInteger lateTaskCount = new AtomicInteger();
+      cluster.network.setInterceptor(message -> {
+        boolean isForVictim = message.targetId().equals(VICTIM_ID);
+        if (isForVictim && hasFailed.get() && message.request() instanceof ReadUsage) {
+          isKnownAsFailed.set(true);
+          throw FaultyNetwork.createFailure(message);
+        }
+        if (message.request() instanceof LoadTask load && cluster.getPhase().equals("search")) {
+          stageIds.add(load.stageId());
+          if (isForVictim
+              && Arrays.stream(load.openIds()).filter(stageIds::contains).count() > 1
+              && !hasFailed.getAndSet(true)) {
+            throw FaultyNetwork.createFailure(message);
+          }
+          if (isKnownAsFailed.get()
+              && load.outputs().stream().anyMatch(output -> output.holderId().equals(VICTIM_ID))) {
+            lateTaskCount.incrementAndGet();
+          }
+        }
+        return cluster.network.deliverMessage(message);
+      });
+
+      JobOutcome outcome =
+          cluster.runJob(DRIVER_ID, FaultyCluster.createTag("job", 1), snapshot, 0, config);
+
+      assertThat(EngineScenario.listItems(outcome.result()))
+          .isEqualTo(NearMissTable.listExpectedItems(table));
+      assertThat(isKnownAsFailed).isTrue();
+      // Three tasks may have been on their way to each worker.
+      assertThat(lateTaskCount).hasValueLessThanOrEqualTo(3 * 3);
     }
   }
 

@@ -111,6 +111,16 @@ public final class WorkerRegistry {
     return failures.containsKey(workerId);
   }
 
+  /** Returns the failure of any of {@code workerIds} that is unresponsive, or null. */
+  public @Nullable KeymineException findFailure(Set<String> workerIds) {
+    for (Map.Entry<String, KeymineException> failure : failures.entrySet()) {
+      if (workerIds.contains(failure.getKey())) {
+        return failure.getValue();
+      }
+    }
+    return null;
+  }
+
   /** Returns the failure of each unresponsive member, in the order of their ids. */
   public List<KeymineException> listFailures() {
     return membership.get().stream()

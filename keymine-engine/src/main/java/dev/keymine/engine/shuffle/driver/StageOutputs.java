@@ -1,5 +1,8 @@
 package dev.keymine.engine.shuffle.driver;
 
+import dev.keymine.common.KeymineException;
+import java.util.HashSet;
+import java.util.Set;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
@@ -40,6 +43,7 @@ final class StageOutputs {
 
   // Written only while the receipts arrive, under the lock of this object.
   private final List<LoadTask.Output> outputs = new ArrayList<>();
+  private final Set<String> holderIds = new HashSet<>();
   private final long[][] recordCountsByStream;
   private final boolean[] truncated;
 
@@ -105,6 +109,11 @@ final class StageOutputs {
           splits -> result.addReceipt(pack.apply(splits.getKey(), splits.getValue())));
     }
     return result;
+  }
+
+  /** Returns the failure of a holder that has stopped answering the driver, or null. */
+  @Nullable KeymineException findHolderFailure() {
+    return session.workers.findFailure(holderIds);
   }
 
   /** Returns the planned bytes of each range. */
@@ -199,6 +208,7 @@ final class StageOutputs {
       }
     }
     if (recordCount > 0) {
+      holderIds.add(holder.holderId);
       outputs.add(new LoadTask.Output(holder.holderId, holder.receipt.outputId()));
     }
   }

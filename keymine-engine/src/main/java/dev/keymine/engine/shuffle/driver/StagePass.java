@@ -167,6 +167,11 @@ final class StagePass<R> {
    */
   void startTasks(Set<Reducer> heldReducers) {
     TaskQueue tasks = queue;
+    if (outputs != null && failure == null && hasWaitingTasks()) {
+      // Each further task would keep a reducer's slot until its own timeout.
+      failure = outputs.findHolderFailure();
+      outputs = failure == null ? outputs : null;
+    }
     // Results wait in the driver's memory, so a stage that commits slowly starts no more tasks.
     while (tasks != null
         && outputs != null
