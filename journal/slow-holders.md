@@ -44,4 +44,24 @@ The cost lies before the rows have copies:
 
 Only that worker has its files, and until its copies exist, at 29 s, only it has its codes. Reaching 15% needs either a shorter start, or copies that leave a slow worker before level 1 takes its core.
 
+### The first copies as a measurement
+
+A trace of four workers showed what the slow one did in those seconds. It sent its second copies for 7 s while it received two tables' worth of others', and then its third ones for 4 s, since a whole shard is the preferred source.
+The seed's requests waited behind them. Those requests record no times, so the worker was found slow only by level 1, 17 s after the encoding, which it then sorted with all its rows.
+
+Every source sends its first copies at the same time and without a rate limit, so they are a scan, and now count as one. A change of the slow workers also starts a round at once, instead of within 5 s.
+In `MachineLossTest`, the slow worker then sends at most 4 of its 16 third copies, and all 16 without it. The encoding's steps were not used: each waits for the slow worker's dictionaries, so all workers look alike.
+
+### A silent machine
+
+The trace of [the cut link](exchange-on-32-machines.md) has two stalls. The first, of 6.5 s, is the detection. Then a stage that had had no task running started 60 on the lost holder's output. They took the slots of all reducers for another 5 s, until their own timeouts.
+A stage now checks its holders before it starts a task. In `StragglerTest`, 36 tasks started after the driver knew of the failure, and now at most the 9 that can be on their way. This has not been timed on separate machines.
+
+### A restart
+
+In a trace of four workers, the processes took 7 s to start, and the new driver 15 s until its first task, on a loaded machine. It spent 4.7 s of those on its checkpoint: each run of the cover was small enough for the list of new sets, which compacted them all again.
+A large cover is now restored as runs. The rest is the sample, the plans and the row copies, on code that is not yet compiled.
+
+A finished background pass is not repeated, only listed again. An unfinished one is, apart from its nearly true rules and what the finished pivots spare it: its routes' sets are in a fork of the cover, which no checkpoint has.
+
 **A wrong baseline.** The first job on a fresh virtual machine took 151 s, and a later one that lost a worker 128 s. We suspect the first touch of its memory. The runs of 30 million rows follow a step that touches it, and the ratios of the others are too low by up to a fifth.

@@ -97,7 +97,8 @@ public record Checkpoint(
   SearchState restoreState(ClusterSession session, long memoryBytes) {
     SearchState restored =
         new SearchState(session, facts.space(), facts.hasReducedColumns(), memoryBytes);
-    cover.forEach(part -> restored.addPackedSets(part.sets(), part.compacted()));
+    long setCount = cover.stream().mapToLong(part -> part.sets().countSets()).sum();
+    cover.forEach(part -> restored.addPackedSets(part.sets(), part.compacted(), setCount));
     restored.finished = finished;
     restored.openCandidates = openCandidates;
     OpenPivots saved = openPivots;

@@ -246,7 +246,15 @@ public final class SearchState {
 
   /** {@code compacted} is whether {@code all} has no redundant sets. Thread-safe. */
   public void addPackedSets(PackedSets all, boolean compacted) {
-    if (all.countSets() > maxListSize / 4) {
+    addPackedSets(all, compacted, all.countSets());
+  }
+
+  /**
+   * Adds one part of {@code totalSetCount} sets. If the list could not keep them all, it would only
+   * compact them again.
+   */
+  public void addPackedSets(PackedSets all, boolean compacted, long totalSetCount) {
+    if (all.countSets() > maxListSize / 4 || totalSetCount > maxListSize / 2) {
       extendCover(
           all.countSets(),
           () -> {
