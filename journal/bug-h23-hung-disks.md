@@ -36,3 +36,4 @@ Single runs with real processes, each on its own ext4 image:
 
 **Cost.** One write of 4 KiB a second on each node. A worker whose disk blocks for over 60 s loses its drivers and its running encoding, even if the disk then recovers. A disk on which only syncs hang is not detected.
 That has no expected failure: the tests can block only a file that is opened again by a known name, and none can make a sync hang.
+A probe that syncs would find it, but on ext4 a sync can wait for the data of other files, so a busy disk would count as hung. Timing the node's own syncs has the same fault, so neither was built.

@@ -20,3 +20,6 @@ Both caches also deleted a file whose trailer or size was unreadable at the star
 
 **Limit.** A full cache or disk evicts an unreadable shard, or a file that has been unreadable since the start, even if a held job waits for it. Otherwise a bad sector could leave no room for the new encoding.
 `CacheReadErrorTest.keepsAnUnreadableShardThatAJobNeedsInAFullCache` is the expected failure.
+
+**Why it stays.** Protecting the file while a job asks for it would also protect it from that job's own new encoding, which asks in the same way and stages the shard before it replaces the file. The eviction would have to know whether the shard's source is readable,
+which only the encoding's controller does. It needs a lost machine, read errors on another, and a full cache at once.

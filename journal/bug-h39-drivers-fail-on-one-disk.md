@@ -15,3 +15,5 @@
 
 **Limit.** If a fault spares the probe, lasts over 14 s, and no other worker has a slot for the driver, the job still fails. A new leader does not know where earlier drivers failed.
 `DiskFaultTest.outlastsReadErrorsThatSpareTheProbeFileOfTheOnlyHost` is the expected failure.
+
+**Why it stays.** The leader cannot tell this fault from a job that fails every driver, which must end. More drivers or longer delays only move the limit of 14 s, and delay the end of such a job by as much.

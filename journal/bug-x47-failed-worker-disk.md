@@ -25,3 +25,6 @@ that the modes of the probe files were not corrected at the start.
 (`LocaleTest.getsTheSystemsMessagesInEnglish`). A JVM that is started without the launcher needs that variable too.
 
 **Expected failure.** `DiskFaultTest.usesTheReplicaOfAWorkerWhoseWriteErrorsSpareItsProbeFile`, for an error that spares the probe file.
+
+**Why it stays.** A write error with free space could count as a fault of the disk, but the next probe would succeed and end it. The worker would then come and go, and a job without a replica would retry for ever instead of ending.
+A fix needs a probe that repeats the failed operation, for each kind of file.

@@ -75,6 +75,6 @@ stages can outlast the grace period.
 
 - A check, listing or join reads files, and cannot release a worker. It only delays that worker's exit.
 - Only the workers that had a shared directory when its snapshot was created can encode its files. The snapshot does not record which workers lacked it, so it cannot tell those from new ones.
-- [H38](bug-h38-read-error-drops-copy.md), [H42](bug-h42-hung-read-retry.md) and [X47](bug-x47-failed-worker-disk.md) were read again and not changed. H38 now needs three bad copies instead of two.
+- [H38](bug-h38-read-error-drops-copy.md) now needs three bad copies instead of two.
 
-H17, H22, H23, H32, H39 and X46 also keep their remainders. Their files say what was tried. [slow-holders](slow-holders.md) has later runs, with a core for each worker.
+H17, H23, H32, H38, H39 and X47 keep their remainders. Their files say what was tried. [slow-holders](slow-holders.md) has later runs, with a core for each worker.

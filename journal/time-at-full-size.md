@@ -60,7 +60,7 @@ With 20 million rows a machine, as at full size, what do the measures above and 
 
 Build ca6109d2 ended `partial` after 118 s, with a worker's disk full; it had 13 to 15 GB free. No smaller run had shown that. The log has six pivots' stages that packed for 36 s, during disk waits, and 13 stages that were packed again for slow holders.
 We infer this chain from the code: the counts of the real rules, which now run beside the search, held the memory for outputs. So the row copy of 1.7 GB did not fit, and each stage wrote as much to disk. That made holders slow, and each repacking added more.
-A row copy now moves other outputs to disk, and open stages are not packed again. The two were not tried apart. Nothing yet limits the open stages by the free disk.
+A row copy now moves other outputs to disk, and open stages are not packed again. The two were not tried apart. A full disk now [limits the open stages](full-disks.md).
 
 ### Build 32434743
 

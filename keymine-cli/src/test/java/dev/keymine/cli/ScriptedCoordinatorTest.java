@@ -1,7 +1,5 @@
 package dev.keymine.cli;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -23,7 +21,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.ZipEntry;
@@ -194,12 +194,14 @@ class ScriptedCoordinatorTest {
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(Thread::startVirtualThread);
     server.createContext(
-        "/health", exchange -> {
+        "/health",
+        exchange -> {
           String attemptId = exchange.getRequestHeaders().getFirst("Keymine-Attempt-Id");
           if (attemptId != null) {
             exchange
                 .getResponseHeaders()
-                .set("Keymine-Attempt-Active", String.valueOf(activeAttemptIds.contains(attemptId)));
+                .set(
+                    "Keymine-Attempt-Active", String.valueOf(activeAttemptIds.contains(attemptId)));
           }
           sendJson(exchange, 200, "{'id': '" + id + "', 'leader': true}");
         });

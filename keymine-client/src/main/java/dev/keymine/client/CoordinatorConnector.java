@@ -1,9 +1,7 @@
 package dev.keymine.client;
 
-import dev.keymine.common.ErrorCode;
-import java.util.concurrent.ThreadLocalRandom;
-import java.time.Duration;
 import dev.keymine.client.json.JsonObject;
+import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.security.NodeCredentials;
 import java.io.BufferedOutputStream;
@@ -19,12 +17,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.HttpsURLConnection;
@@ -140,7 +140,8 @@ final class CoordinatorConnector {
     int timeoutMillis = request.method().equals("GET") ? getTimeoutMillis : 0;
     Attempt attempt = new Attempt(request);
     FutureTask<Response> response =
-        new FutureTask<>(() -> exchangeMessages(baseUrl, request, attempt, streamed, timeoutMillis));
+        new FutureTask<>(
+            () -> exchangeMessages(baseUrl, request, attempt, streamed, timeoutMillis));
     Thread.ofPlatform().daemon().name("api-request").start(response);
     try {
       while (true) {
@@ -183,7 +184,8 @@ final class CoordinatorConnector {
   }
 
   private Response exchangeMessages(
-      String baseUrl, ApiRequest request, Attempt attempt, boolean streamed, int timeoutMillis) throws IOException {
+      String baseUrl, ApiRequest request, Attempt attempt, boolean streamed, int timeoutMillis)
+      throws IOException {
     HttpURLConnection connection = createConnection(baseUrl + request.target());
     connection.setReadTimeout(timeoutMillis);
     connection.setRequestMethod(request.method());

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Small values for the tests of the state machine and the scheduler. */
 public final class Fixtures {
   public static final long DRIVER_MEMORY_BYTES = 400;
-  public static final WorkerReport WORKER_REPORT = new WorkerReport(Version.CURRENT, 1000, 2000, 0, 0);
+  public static final WorkerReport WORKER_REPORT =
+      new WorkerReport(Version.CURRENT, 1000, 2000, 0, 0);
 
   private Fixtures() {}
 

@@ -9,7 +9,6 @@ import dev.keymine.api.cluster.User;
 import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.server.service.ClusterService;
 import dev.keymine.storage.spi.InputOptions;
-import dev.keymine.testsupport.ExpectedFailure;
 import dev.keymine.testsupport.SmallDisk;
 import java.io.ByteArrayInputStream;
 import java.io.File;
@@ -21,7 +20,6 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,7 +31,13 @@ class FullDiskEvictionTest {
 
   @ParameterizedTest
   @ValueSource(
-      classes = {Listing.class, Join.class, LargeResult.class, OversizedListing.class, Upload.class})
+      classes = {
+        Listing.class,
+        Join.class,
+        LargeResult.class,
+        OversizedListing.class,
+        Upload.class
+      })
   void evictsIdleCacheForAFileThatThenFits(Class<?> mainClass, @TempDir Path directory)
       throws Exception {
     Path disk = Files.createDirectory(directory.resolve("disk"));

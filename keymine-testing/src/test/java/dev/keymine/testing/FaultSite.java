@@ -17,6 +17,11 @@ interface FaultSite {
 
   JobOutcome runJob(FaultyCluster cluster, Snapshot snapshot);
 
+  /** Runs before each message is delivered, and returns whether the fault may occur at it. */
+  default boolean prepareMessage(FaultyCluster cluster, Request<?> request) {
+    return true;
+  }
+
   default Routing getRouting() {
     return Routing.DIRECT;
   }

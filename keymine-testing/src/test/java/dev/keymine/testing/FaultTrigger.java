@@ -52,7 +52,8 @@ final class FaultTrigger implements Interceptor {
       lastStream = send.streams().getFirst();
     }
     boolean matches =
-        message.isRemote()
+        point.prepareMessage(cluster, message.request())
+            && message.isRemote()
             && message.involvesNode(workerId)
             && point.matches(
                 message.request(),

@@ -3,19 +3,25 @@ package dev.keymine.testing;
 import static dev.keymine.testing.FaultyCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.search.level.protocol.CheckCandidates;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.testsupport.Conditions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +37,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Derives fault sites from the stages of jobs: it records the types of request that each {@link
@@ -43,6 +51,9 @@ class StageFaultMatrixTest {
 
   /** Background requests depend on timing, so a job may end before it has reached its site. */
   private static final int MAX_JOB_COUNT = 12;
+
+  /** It is bounded, since the routes of a background pass can wait for the pivots. */
+  private static final Duration PIVOT_TASK_DELAY = Duration.ofMillis(50);
 
   private static final Pattern SEARCH_REQUEST =
       Pattern.compile("engine\\.(cover|result|search|shuffle)\\.|SegmentProtocol");
@@ -69,7 +80,10 @@ class StageFaultMatrixTest {
     HEAVY_VALUES(Map.of("heavy_splits", 1L, "block_shuffles", 1L)),
     LONG_JOB(Map.of("copied_segments", 1L, "later_tasks", 1L)),
     NEAR_RULE(Map.of("deviant_rows", 1L, "projected_routes", 1L)),
-    HEAVY_CONSTANTS(Map.of("constant_heavy_parts", 1L));
+    HEAVY_CONSTANTS(Map.of("constant_heavy_parts", 1L)),
+
+    /** The table of {@link #NEAR_RULE}. Its sites are the requests during the background pass. */
+    BACKGROUND_PASS(Map.of("background_passes", 1L, "deviant_rows", 1L));
 
     @SuppressWarnings("ImmutableEnumChecker") // Map.of is immutable.
     final Map<String, Long> minCounts;
@@ -82,9 +96,7 @@ class StageFaultMatrixTest {
       SearchConfig.Builder builder =
           NearMissTable.createConfigBuilder(
                   SearchConfig.ShuffleMode.WIDE, this == LARGE_TABLE ? 2048 : 512)
-              // The pivots of these tables would end before a background pass has sent its
-              // requests.
-              .setOverlapsBoundedPass(false);
+              .setOverlapsBoundedPass(this == BACKGROUND_PASS);
       return switch (this) {
         case LARGE_TABLE ->
             builder
@@ -94,7 +106,8 @@ class StageFaultMatrixTest {
                 .build();
         case HEAVY_VALUES, HEAVY_CONSTANTS ->
             builder.setSampleRowCount(128).setMinHeavyRowCount(16).setMaxGroupRowCount(40).build();
-        case NEAR_RULE -> builder.setShortJobWorkPerThread(0).setMinPilotBytes(1).build();
+        case NEAR_RULE, BACKGROUND_PASS ->
+            builder.setShortJobWorkPerThread(0).setMinPilotBytes(1).build();
         case LONG_JOB -> builder.build();
       };
     }
@@ -106,6 +119,18 @@ class StageFaultMatrixTest {
     @Override
     public boolean matches(Request<?> request, String stage) {
       return filter.test(request);
+    }
+
+    /** The pivots of a small table would end before a background pass has sent its requests. */
+    @Override
+    public boolean prepareMessage(FaultyCluster cluster, Request<?> request) {
+      if (workload != Workload.BACKGROUND_PASS) {
+        return true;
+      }
+      if (request instanceof ValidateRows) {
+        var _ = Conditions.pollCondition(() -> !runsBackgroundPass(cluster), PIVOT_TASK_DELAY);
+      }
+      return runsBackgroundPass(cluster);
     }
 
     @Override
@@ -146,7 +171,7 @@ class StageFaultMatrixTest {
             random
                 .ints(2, workload == Workload.HEAVY_VALUES ? -10 : 0, 40)
                 .mapToObj(value -> Integer.toString(Math.max(0, value)));
-        if (workload == Workload.NEAR_RULE) {
+        if (workload == Workload.NEAR_RULE || workload == Workload.BACKGROUND_PASS) {
           values = Stream.concat(values, listNearRuleValues(rows.size(), random));
         }
         if (workload == Workload.HEAVY_CONSTANTS) {
@@ -156,6 +181,13 @@ class StageFaultMatrixTest {
       }
       return new RandomTable(rows.getFirst().size(), rows);
     }
+  }
+
+  /** The counter {@code bands} includes the main pass. */
+  private static boolean runsBackgroundPass(FaultyCluster cluster) {
+    return cluster.getCounter("bands") > 1
+        && cluster.getCounter("background_passes") == 0
+        && cluster.getCounter("unfinished_background_passes") == 0;
   }
 
   /**
@@ -219,6 +251,10 @@ class StageFaultMatrixTest {
         .filteredOn(type -> isSearchRequest(type) && !names.contains(type.getName()))
         .as("the types of request that no workload sends")
         .isEmpty();
+    assertThat(SITES)
+        .filteredOn(site -> site.workload == Workload.BACKGROUND_PASS)
+        .map(Site::name)
+        .contains(CheckCandidates.class.getName(), ValidateRows.class.getName());
   }
 
   @Test
@@ -244,6 +280,41 @@ class StageFaultMatrixTest {
                 "%s at %s of %s: %s".formatted(fault, site.name, site.workload, e), e);
           }
         });
+  }
+
+  /** No stage may wait for another one while it has outputs. */
+  @ParameterizedTest
+  @EnumSource(Workload.class)
+  void returnsTheReferenceResultOnADiskWithRoomForOneStage(
+      Workload workload, @TempDir Path directory) throws IOException {
+    Site site = new Site(workload, "one stage", _ -> false, 0);
+    RandomTable table = site.adaptTable(NearMissTable.create(new SplittableRandom(1), 1, "id-"));
+    Set<Long> stageIds = new HashSet<>();
+    try (FaultyCluster cluster = new FaultyCluster(directory, 3, FaultyCluster.Resources.DEFAULT)) {
+      cluster.writeShards(table, 1);
+      Snapshot snapshot = cluster.createSnapshot("snapshot");
+      cluster.network.setInterceptor(message -> {
+        if (message.request() instanceof PackRows pack
+            && message.targetId().equals(FaultyCluster.getWorkerId(1))) {
+          synchronized (stageIds) {
+            if (Arrays.stream(pack.openIds())
+                .anyMatch(id -> id != pack.stageId() && stageIds.contains(id))) {
+              throw new KeymineException(ErrorCode.DISK_FULL, "Another stage has an output");
+            }
+            stageIds.add(pack.stageId());
+          }
+        }
+        return cluster.network.deliverMessage(message);
+      });
+
+      JobOutcome outcome = site.runJob(cluster, snapshot);
+
+      assertThat(outcome.partialReason()).isNull();
+      assertThat(outcome.statistics().counters()).containsKey("full_disk_retries");
+      assertThat(EngineScenario.listItems(outcome.result()))
+          .isEqualTo(NearMissTable.listExpectedItems(table));
+      cluster.assertNothingLeaked(snapshot);
+    }
   }
 
   private static boolean runCase(FaultCase.Fault fault, Site site, long seed, Path parent)

@@ -1,15 +1,12 @@
 package dev.keymine.testing;
 
-import dev.keymine.engine.runtime.ReadUsage;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Arrays;
-import java.util.Set;
 import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.runtime.ReadUsage;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.shuffle.protocol.LoadTask;
 import dev.keymine.kernel.region.RoundResult;
@@ -17,14 +14,17 @@ import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,12 +1,12 @@
 package dev.keymine.engine.driver;
 
-import dev.keymine.engine.encoding.copy.SenderSpeeds;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.SplitPlacement;
 import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.SplitIds;
 import dev.keymine.engine.encoding.copy.CopyPlanner;
+import dev.keymine.engine.encoding.copy.SenderSpeeds;
 import dev.keymine.engine.encoding.copy.SplitInventory;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopiedEncoding;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopySegment;
@@ -91,7 +91,9 @@ final class SegmentCopier {
     }
   }
 
-  /** Runs a round at once when the workers or the slow ones change, and otherwise at an interval. */
+  /**
+   * Runs a round at once when the workers or the slow ones change, and otherwise at an interval.
+   */
   private void followChanges(CopyQueue queue) throws InterruptedException {
     List<WorkerCapacity> knownWorkers = List.of();
     Set<String> knownSlowIds = Set.of();

@@ -29,6 +29,7 @@ public final class ScratchFile extends OutputStream {
   private static final int BATCH_PAGE_COUNT = 16;
 
   private final SharedDisk disk;
+  private final boolean isStageOutput;
   private final RandomAccessFile file;
 
   @GuardedBy("this")
@@ -43,7 +44,13 @@ public final class ScratchFile extends OutputStream {
 
   /** Throws {@code DISK_FULL} if the file cannot be created. */
   public ScratchFile(SharedDisk disk) {
+    this(disk, /* isStageOutput= */ false);
+  }
+
+  /** On a full disk, any other scratch file displaces one that {@code isStageOutput}. */
+  public ScratchFile(SharedDisk disk, boolean isStageOutput) {
     this.disk = disk;
+    this.isStageOutput = isStageOutput;
     try {
       Path path = disk.createTemporaryFile("scratch");
       file = new RandomAccessFile(path.toFile(), "rw");
@@ -86,7 +93,9 @@ public final class ScratchFile extends OutputStream {
           pageOffset + PAYLOAD_BYTES, computeChecksum(pages, pageOffset, firstPageIndex + i));
     }
     disk.writeWithEviction(
-        pages.capacity(), () -> writeAt(firstPageIndex * PAGE_BYTES, pages.array()));
+        pages.capacity(),
+        !isStageOutput,
+        () -> writeAt(firstPageIndex * PAGE_BYTES, pages.array()));
     sizeBytes = (firstPageIndex + pageCount) * PAYLOAD_BYTES;
     tail.clear();
   }

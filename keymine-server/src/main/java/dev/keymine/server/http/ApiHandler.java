@@ -1,7 +1,5 @@
 package dev.keymine.server.http;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import dev.keymine.api.cluster.User;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
@@ -13,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;

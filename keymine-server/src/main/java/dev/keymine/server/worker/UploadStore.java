@@ -1,6 +1,5 @@
 package dev.keymine.server.worker;
 
-import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.api.snapshot.Upload;
 import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.common.ErrorCode;
@@ -20,6 +19,7 @@ import dev.keymine.storage.ShardChecksums;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.ShardFile;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,6 +1,5 @@
 package dev.keymine.server.worker;
 
-import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -9,6 +8,7 @@ import dev.keymine.engine.checkpoint.LogStore;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredSplits;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.storage.file.SharedDisk;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.function.DoubleSupplier;

@@ -1,8 +1,5 @@
 package dev.keymine.server.http;
 
-import java.io.UncheckedIOException;
-import java.net.URLConnection;
-import java.net.URI;
 import static dev.keymine.testsupport.Conditions.TIMEOUT;
 import static dev.keymine.testsupport.Conditions.pollCondition;
 import static dev.keymine.testsupport.Conditions.waitUntil;
@@ -16,10 +13,13 @@ import dev.keymine.server.service.NodeStatus;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,12 +122,14 @@ class ConcurrentRequestsTest {
       BufferedReader response =
           new BufferedReader(
               new InputStreamReader(
-                  sendRequest("GET " + target, "other", "").getInputStream(), StandardCharsets.UTF_8));
+                  sendRequest("GET " + target, "other", "").getInputStream(),
+                  StandardCharsets.UTF_8));
       assertThat(response.readLine()).as(target).startsWith("HTTP/1.1 200");
     }
   }
 
-  private Socket sendRequest(String methodAndTarget, String token, String headers) throws IOException {
+  private Socket sendRequest(String methodAndTarget, String token, String headers)
+      throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
     sockets.add(socket);
     socket.setSoTimeout((int) TIMEOUT.toMillis());
@@ -137,7 +139,9 @@ class ConcurrentRequestsTest {
             (methodAndTarget
                     + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "
                     + token
-                    + "\r\n" + headers + "\r\n")
+                    + "\r\n"
+                    + headers
+                    + "\r\n")
                 .getBytes(StandardCharsets.UTF_8));
     return socket;
   }

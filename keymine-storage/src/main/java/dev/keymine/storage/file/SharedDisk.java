@@ -21,6 +21,9 @@ public final class SharedDisk {
   private final Path directory;
   private volatile Cache cache = new Cache(() -> false, () -> 0);
 
+  /** The files of stage outputs, which their stages pack again. */
+  private volatile Cache outputs = new Cache(() -> false, () -> 0);
+
   /**
    * The files that may be evicted.
    *
@@ -50,8 +53,21 @@ public final class SharedDisk {
     this.cache = cache;
   }
 
-  /** Returns the free bytes, or nothing if the file system reports an error. */
+  public void setOutputs(Cache outputs) {
+    this.outputs = outputs;
+  }
+
+  /**
+   * Returns the bytes that are free or belong to stage outputs, or nothing if the file system
+   * reports an error.
+   */
   public OptionalLong getFreeBytes() {
+    return findUnusedBytes().stream()
+        .map(bytes -> bytes + outputs.usedBytes().getAsLong())
+        .findAny();
+  }
+
+  private OptionalLong findUnusedBytes() {
     try {
       return OptionalLong.of(measureFreeBytes(directory));
     } catch (IOException _) {
@@ -71,13 +87,22 @@ public final class SharedDisk {
    * no room for {@code byteCount}, and an entry can be evicted.
    */
   public <E extends Exception> void writeWithEviction(long byteCount, Write<E> write) throws E {
+    writeWithEviction(byteCount, /* evictsOutputs= */ false, write);
+  }
+
+  /**
+   * As the other overload. With {@code evictsOutputs}, stage outputs follow the cache, for data
+   * that a job can neither omit nor write later.
+   */
+  public <E extends Exception> void writeWithEviction(
+      long byteCount, boolean evictsOutputs, Write<E> write) throws E {
     for (int attempt = 0; ; attempt++) {
       try {
         write.run();
         return;
       } catch (Exception e) {
         // Another thread may have evicted enough since the first failure.
-        if (!mayBeFullDisk(e) || (!evictForFullDisk(byteCount) && attempt > 0)) {
+        if (!mayBeFullDisk(e) || (!evictForFullDisk(byteCount, evictsOutputs) && attempt > 0)) {
           throw e;
         }
       }
@@ -103,16 +128,18 @@ public final class SharedDisk {
             && freeBytes.getAsLong() < requiredBytes
             && requiredBytes + MIN_FREE_BYTES
                 <= freeBytes.getAsLong() + cache.usedBytes().getAsLong()
-            && evictForFullDisk(requiredBytes)
+            && evictForFullDisk(
+                requiredBytes - outputs.usedBytes().getAsLong(), /* evictsOutputs= */ false)
         ? getFreeBytes()
         : freeBytes;
   }
 
   /** Evicts until the disk has room for {@code bytes}, and returns whether it evicted anything. */
-  private boolean evictForFullDisk(long bytes) {
+  private boolean evictForFullDisk(long bytes, boolean evictsOutputs) {
     boolean evicted = false;
-    while (getFreeBytes().orElse(Long.MAX_VALUE) < bytes + MIN_FREE_BYTES
-        && cache.evictor().getAsBoolean()) {
+    while (findUnusedBytes().orElse(Long.MAX_VALUE) < bytes + MIN_FREE_BYTES
+        && (cache.evictor().getAsBoolean()
+            || (evictsOutputs && outputs.evictor().getAsBoolean()))) {
       evicted = true;
     }
     return evicted;

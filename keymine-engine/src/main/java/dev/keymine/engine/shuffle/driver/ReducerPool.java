@@ -31,6 +31,8 @@ final class ReducerPool {
 
   private static final long POLL_MILLIS = 50;
 
+  final DiskAdmission disks = new DiskAdmission();
+
   @GuardedBy("this")
   private final Map<String, Reducer> reducers = new HashMap<>();
 

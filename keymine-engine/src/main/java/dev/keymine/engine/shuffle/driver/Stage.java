@@ -1,12 +1,15 @@
 package dev.keymine.engine.shuffle.driver;
 
 import dev.keymine.common.ActivityTrace;
+import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
 import dev.keymine.engine.shuffle.protocol.ReleaseLease;
 import dev.keymine.kernel.record.RecordLayout;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,6 +21,15 @@ import org.jspecify.annotations.Nullable;
  * For one thread.
  */
 public final class Stage implements AutoCloseable {
+  /** A holder frees the files of released outputs in the background. */
+  private static final Duration FULL_DISK_DELAY = Duration.ofMillis(500);
+
+  /**
+   * The failures without another open stage that end the job. The first can be due to released
+   * outputs, or to those that this stage had before a fault.
+   */
+  private static final int MAX_FULL_DISK_COUNT = 3;
+
   final ClusterSession session;
   final Shuffler shuffler;
   final ReducerPool pool;
@@ -30,6 +42,9 @@ public final class Stage implements AutoCloseable {
   private double admittedShare;
 
   private volatile JobLeases.@Nullable Lease lease;
+
+  /** Held as long as {@link #lease}. */
+  private DiskAdmission.@Nullable Permit diskPermit;
 
   /** The tasks of the plan's design. They outlast the outputs, since finished ones stay so. */
   private @Nullable List<int[]> designedTasks;
@@ -95,7 +110,35 @@ public final class Stage implements AutoCloseable {
     }
   }
 
+  /** Throws {@code DISK_FULL} only if the outputs do not fit while no other stage has any. */
   StageOutputs packOutputs() {
+    int fullDiskCount = 0;
+    for (boolean isRetry = false; ; isRetry = true) {
+      DiskAdmission.Permit permit =
+          diskPermit != null
+              ? diskPermit
+              : pool.disks.acquirePermit(plan.sumBytes(), isRetry || shuffler.isUrgent);
+      diskPermit = permit;
+      try {
+        return packUnderLease();
+      } catch (KeymineException e) {
+        if (e.getCode() != ErrorCode.DISK_FULL) {
+          throw e;
+        }
+        // The next stage's request then releases these outputs, even if the notice is late.
+        closeLease();
+        diskPermit = null;
+        if (!pool.disks.recordFullDisk(permit) && ++fullDiskCount == MAX_FULL_DISK_COUNT) {
+          throw e;
+        }
+        session.statistics.addCount("full_disk_retries", 1);
+        session.log.logMessage("retries with fewer open stages: " + e.getMessage());
+        Futures.sleep(FULL_DISK_DELAY.multipliedBy(fullDiskCount));
+      }
+    }
+  }
+
+  private StageOutputs packUnderLease() {
     JobLeases.Lease current =
         lease != null ? lease : session.leases.openLease(id -> new ReleaseLease(session.tag, id));
     lease = current;
@@ -123,12 +166,20 @@ public final class Stage implements AutoCloseable {
   /** Releases the outputs. */
   @Override
   public void close() {
+    closeLease();
+    if (diskPermit != null) {
+      pool.disks.releasePermit(diskPermit);
+      diskPermit = null;
+    }
+    pool.releaseStage(admittedShare);
+    admittedShare = 0;
+  }
+
+  private void closeLease() {
     JobLeases.Lease current = lease;
     if (current != null) {
       current.close();
       lease = null;
     }
-    pool.releaseStage(admittedShare);
-    admittedShare = 0;
   }
 }

@@ -1,9 +1,7 @@
 package dev.keymine.engine.shuffle.driver;
 
-import dev.keymine.common.KeymineException;
-import java.util.HashSet;
-import java.util.Set;
 import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
 import dev.keymine.engine.encoding.copy.SenderSpeeds;
@@ -15,8 +13,10 @@ import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.record.RecordLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;

@@ -4,6 +4,8 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.MemoryBudget;
 import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.storage.file.SharedDisk;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -28,8 +30,11 @@ final class OutputMemory {
 
   private final Set<RowCopyCache> caches = ConcurrentHashMap.newKeySet();
 
-  OutputMemory(MemoryPool pool) {
+  OutputMemory(MemoryPool pool, SharedDisk disk) {
     this.pool = pool;
+    disk.setOutputs(
+        new SharedDisk.Cache(
+            this::evictFile, () -> outputs.stream().mapToLong(StageOutput::countFileBytes).sum()));
     limitBytes = MemoryBudget.of(pool).getBytes(Use.STAGE_OUTPUTS);
     pool.addReclaimer(reclaimer);
   }
@@ -91,6 +96,14 @@ final class OutputMemory {
   void release(long bytes) {
     residentBytes.addAndGet(-bytes);
     pool.release(bytes);
+  }
+
+  /** The driver packs that stage again, once the disk has room for it. */
+  private boolean evictFile() {
+    Optional<StageOutput> newest =
+        outputs.reversed().stream().filter(output -> output.countFileBytes() > 0).findFirst();
+    newest.ifPresent(StageOutput::deleteFile);
+    return newest.isPresent();
   }
 
   /** A copy that is being read goes last, since its stages must then pack their rows again. */

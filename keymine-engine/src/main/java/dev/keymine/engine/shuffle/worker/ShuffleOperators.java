@@ -30,7 +30,7 @@ public final class ShuffleOperators {
   public ShuffleOperators(WorkerContext context, EncodingOperators encodings) {
     this.context = context;
     scopes = new ScopeOperators(context, encodings);
-    outputMemory = new OutputMemory(context.memory());
+    outputMemory = new OutputMemory(context.memory(), context.disk());
     gatheredMemory = new GatheredMemory(context.memory());
   }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ public final class StageOutput {
   private final Object fileLock = new Object();
 
   private volatile @Nullable ScratchFile file;
+
+  /** Can be read while a write holds the lock of {@link #file}. */
+  private final AtomicLong fileBytes = new AtomicLong();
 
   /** By stream index. A stream without one is sent as it is stored. */
   @GuardedBy("this")
@@ -157,6 +161,16 @@ public final class StageOutput {
     closeFile();
   }
 
+  long countFileBytes() {
+    return fileBytes.get();
+  }
+
+  /** As {@link #close}, but the disk space is free when it returns. */
+  void deleteFile() {
+    close();
+    Objects.requireNonNull(file).close();
+  }
+
   private ByteSlice copyRanges(List<Run> sources, int startRange, int endRange) {
     int length = 0;
     for (Run run : sources) {
@@ -197,14 +211,16 @@ public final class StageOutput {
   private long writeBytes(byte[] data) {
     ScratchFile target;
     synchronized (fileLock) {
-      target = file == null ? new ScratchFile(disk) : file;
+      target = file == null ? new ScratchFile(disk, /* isStageOutput= */ true) : file;
       file = target;
     }
     if (isClosed()) {
       closeFile();
       throw createClosedFailure();
     }
-    return target.appendBytes(data);
+    long offset = target.appendBytes(data);
+    fileBytes.addAndGet(data.length);
+    return offset;
   }
 
   private void closeFile() {

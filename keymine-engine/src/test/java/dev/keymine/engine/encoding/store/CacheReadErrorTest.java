@@ -1,7 +1,5 @@
 package dev.keymine.engine.encoding.store;
 
-import java.io.RandomAccessFile;
-import java.util.Arrays;
 import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.CODES;
 import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.ENCODING;
 import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.SHARD_KEY;
@@ -17,10 +15,12 @@ import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

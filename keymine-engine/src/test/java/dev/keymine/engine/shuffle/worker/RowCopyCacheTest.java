@@ -29,7 +29,7 @@ class RowCopyCacheTest {
 
   @TempDir Path directory;
   private final MemoryPool pool = new MemoryPool(POOL_BYTES);
-  private final OutputMemory memory = new OutputMemory(pool);
+  private final OutputMemory memory = new OutputMemory(pool, new SharedDisk(Path.of("unused")));
   private final RowCopyCache cache = new RowCopyCache(memory);
 
   @Test

@@ -77,7 +77,8 @@ class RowPackerTest {
 
     // The output's memory is apart, so that the pool's peak is that of the buffers.
     StageOutput output =
-        new StageOutput(new OutputMemory(new MemoryPool(POOL_BYTES)), context.disk(), 1 << 20);
+        new StageOutput(
+            new OutputMemory(new MemoryPool(POOL_BYTES), context.disk()), context.disk(), 1 << 20);
 
     List<PackRows.StreamReceipt> receipts =
         new RowPacker(

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.api.JobOptions;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.engine.runtime.ScratchFile;
 import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.storage.file.SharedDisk;
+import dev.keymine.testsupport.SmallDisk;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -57,10 +59,43 @@ class StageOutputTest {
     assertThatThrownBy(() -> readSlice(output)).hasMessageContaining("has been released");
   }
 
+  @Test
+  void yieldsItsFileToAnotherScratchFile() throws Exception {
+    SmallDisk.runMain(FullDisk.class, directory, FullDisk.SIZE_MEBIBYTES);
+  }
+
+  static final class FullDisk {
+    static final int SIZE_MEBIBYTES = 1;
+
+    private FullDisk() {}
+
+    public static void main(String[] arguments) {
+      SharedDisk disk = new SharedDisk(Path.of(arguments[0]));
+      StageOutput output = createOutput(new MemoryPool(0), disk);
+      byte[] data = new byte[(SIZE_MEBIBYTES << 20) - RUN_COUNT * RANGE_BYTES];
+      try (ScratchFile otherOutput = new ScratchFile(disk, /* isStageOutput= */ true)) {
+        assertThatThrownBy(() -> otherOutput.appendBytes(data))
+            .hasMessageContaining("Cannot write");
+      }
+      assertThat(disk.freeSpace(data.length).orElseThrow()).isGreaterThan(data.length);
+      assertThat(readSlice(output)).isEqualTo(createExpectedSlice());
+
+      try (ScratchFile file = new ScratchFile(disk)) {
+        assertThat(file.appendBytes(data)).isZero();
+      }
+
+      assertThatThrownBy(() -> readSlice(output)).hasMessageContaining("has been released");
+    }
+  }
+
   /** Each run has three ranges, each of which repeats its own byte. */
   private StageOutput createOutput(MemoryPool pool) {
-    OutputMemory memory = new OutputMemory(pool);
-    StageOutput output = new StageOutput(memory, new SharedDisk(directory), 10_000);
+    return createOutput(pool, new SharedDisk(directory));
+  }
+
+  private static StageOutput createOutput(MemoryPool pool, SharedDisk disk) {
+    OutputMemory memory = new OutputMemory(pool, disk);
+    StageOutput output = new StageOutput(memory, disk, 10_000);
     memory.addOutput(output);
     int[] offsets =
         IntStream.rangeClosed(0, 3).map(range -> range * (RANGE_BYTES + GAP_BYTES)).toArray();
