@@ -13,24 +13,19 @@ import dev.keymine.api.RuleTask;
 import dev.keymine.api.result.RuleReport;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.SearchConfig;
-import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.SegmentLayout;
 import dev.keymine.engine.encoding.SplitIds;
-import dev.keymine.engine.encoding.copy.SplitInventory;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.encoding.store.StoredSegment;
 import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.rule.driver.RuleJob;
-import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.lattice.ProfileResult;
-import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
-import dev.keymine.testing.FaultyNetwork.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,18 +35,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,145 +62,12 @@ class MachineLossTest {
   private final RandomTable table =
       NearMissTable.create(new SplittableRandom(1), VICTIM_INDEX, "id-");
 
-  /** A cluster that copies at once. Requests for rows wait until {@link #resumeSearch}. */
-  private static final class Scenario implements AutoCloseable {
-    final FaultyCluster cluster;
-    final Set<String> liveIds = ConcurrentHashMap.newKeySet();
-    final Queue<Message> sendMessages = new ConcurrentLinkedQueue<>();
-    volatile FaultyNetwork.Interceptor delivery;
-    private final CompletableFuture<Boolean> resumed = new CompletableFuture<>();
-    private final Map<String, String> encodingIds = new ConcurrentHashMap<>();
-
-    /** The requests for rows that pass before the others wait. */
-    final AtomicInteger passCount = new AtomicInteger();
-
-    Scenario(Path directory, int workerCount) {
-      cluster =
-          new FaultyCluster(
-              directory,
-              workerCount,
-              FaultyCluster.Resources.DEFAULT,
-              Routing.DIRECT,
-              Long.SIZE,
-              Duration.ZERO);
-      IntStream.range(0, workerCount).forEach(index -> liveIds.add(getWorkerId(index)));
-      delivery = cluster.network::deliverMessage;
-      cluster.network.setInterceptor(message -> {
-        if (message.request() instanceof SegmentProtocol.ListSplits(String encodingId)) {
-          encodingIds.put(EncodingId.parse(encodingId).snapshotId(), encodingId);
-        }
-        if (message.request() instanceof PackRows) {
-          sendMessages.add(message);
-        }
-        if (readsRows(message)
-            && liveIds.contains(message.targetId())
-            && passCount.getAndDecrement() <= 0) {
-          Futures.await(resumed.copy());
-        }
-        return delivery.interceptMessage(message);
-      });
-    }
-
-    private static boolean readsRows(Message message) {
-      return Stream.of(message.request().getClass().getRecordComponents())
-          .anyMatch(component -> component.getName().equals("shardIndexes"));
-    }
-
-    Snapshot createSnapshot(RandomTable table, int copyCount) throws IOException {
-      cluster.writeShards(table, copyCount);
-      return cluster.createSnapshot("snapshot");
-    }
-
-    CompletableFuture<JobOutcome> startJob(
-        String driverId, int epoch, Snapshot snapshot, SearchConfig config, String... previousIds) {
-      JobOptions options =
-          new JobOptions(
-              -1,
-              0,
-              List.of(),
-              List.of(),
-              false,
-              false,
-              JobOptions.Priority.NORMAL,
-              liveIds.size());
-      JobSpecification specification =
-          new JobSpecification(
-              createTag("job-" + snapshot.id(), epoch),
-              snapshot,
-              options,
-              0,
-              FaultyCluster.Resources.DEFAULT.driverMemoryBytes(),
-              List.of(previousIds),
-              true);
-      CompletableFuture<JobOutcome> outcome = new CompletableFuture<>();
-      Thread driver =
-          Thread.startVirtualThread(() ->
-              Futures.completeWith(
-                  outcome,
-                  () ->
-                      DiscoveryJob.runJob(
-                          cluster.getContext(driverId),
-                          specification,
-                          cluster.createListener(),
-                          config)));
-      var _ = outcome.whenComplete((_, _) -> driver.interrupt());
-      return outcome;
-    }
-
-    void waitUntilRedundant(Snapshot snapshot, long rowCount) {
-      waitUntilRedundant(snapshot, rowCount, 1);
-    }
-
-    /** Asks the live workers themselves, since the driver's counter may predate a loss. */
-    void waitUntilRedundant(Snapshot snapshot, long rowCount, int lossCount) {
-      waitUntil(
-          rowCount + " rows are on over " + lossCount + " workers",
-          () -> {
-            String encodingId = encodingIds.get(snapshot.id());
-            return encodingId != null
-                && new SplitInventory(
-                            new SegmentLayout(snapshot.shards()),
-                            liveIds.stream()
-                                .collect(
-                                    Collectors.toMap(
-                                        id -> id,
-                                        id ->
-                                            cluster
-                                                .getContext(id)
-                                                .transport()
-                                                .call(
-                                                    id,
-                                                    new SegmentProtocol.ListSplits(encodingId)))))
-                        .countRedundantRows(lossCount)
-                    == rowCount;
-          });
-    }
-
-    void destroyWorker(String workerId) {
-      liveIds.remove(workerId);
-      cluster.killWorker(workerId);
-    }
-
-    long countStages(String holderId) {
-      return sendMessages.stream().filter(message -> message.targetId().equals(holderId)).count();
-    }
-
-    void resumeSearch() {
-      resumed.complete(true);
-    }
-
-    @Override
-    public void close() {
-      cluster.close();
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void spreadsTheRowsOfOneOfThirtyTwoWorkersUnderTheSameEncoding(int fileCopyCount)
       throws IOException {
     RandomTable large = RandomTable.create(new SplittableRandom(2), 7, 32 * 64);
-    try (Scenario scenario = new Scenario(root, 32)) {
+    try (LongJobScenario scenario = new LongJobScenario(root, 32)) {
       Snapshot snapshot = scenario.createSnapshot(large, fileCopyCount);
       CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
       scenario.waitUntilRedundant(snapshot, snapshot.countRows(), 2);
@@ -234,7 +92,7 @@ class MachineLossTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 4})
   void completesAfterTwoLossesAtOnce(int otherVictimIndex) throws IOException {
-    try (Scenario scenario = new Scenario(root, 5)) {
+    try (LongJobScenario scenario = new LongJobScenario(root, 5)) {
       Snapshot snapshot = scenario.createSnapshot(table, 1);
       CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
       scenario.waitUntilRedundant(snapshot, snapshot.countRows(), 2);
@@ -258,7 +116,7 @@ class MachineLossTest {
                         "" + row % 7,
                         (row % 3 == 0 ? "word " : "word-") + row))
                 .toList());
-    try (Scenario scenario = new Scenario(root, 3)) {
+    try (LongJobScenario scenario = new LongJobScenario(root, 3)) {
       Snapshot snapshot = scenario.createSnapshot(mixed, 1);
       CompletableFuture<JobOutcome> job =
           scenario.startJob(DRIVER_ID, 1, snapshot, SearchConfig.DEFAULT);
@@ -288,7 +146,7 @@ class MachineLossTest {
           SearchConfig config =
               NearMissTable.createSearchConfig(
                   EngineScenario.chooseElement(random, SearchConfig.ShuffleMode.values()), 4096);
-          try (Scenario scenario = new Scenario(directory, workerCount)) {
+          try (LongJobScenario scenario = new LongJobScenario(directory, workerCount)) {
             Snapshot snapshot = scenario.createSnapshot(source, 1);
             scenario.passCount.set(random.nextInt(8 * workerCount));
             List<String> victimIds = new ArrayList<>(new TreeSet<>(scenario.liveIds));
@@ -327,7 +185,7 @@ class MachineLossTest {
                       EngineScenario.chooseElement(random, SearchConfig.ShuffleMode.values()),
                       64)
                   .search();
-          try (Scenario scenario = new Scenario(directory, 4)) {
+          try (LongJobScenario scenario = new LongJobScenario(directory, 4)) {
             scenario.passCount.set(Integer.MAX_VALUE);
             assertExact(
                 scenario.startJob(
@@ -367,7 +225,7 @@ class MachineLossTest {
           ChangingTable changing =
               new ChangingTable(random, directory, 3, NearMissTable.create(random, 0, "id-"));
           changing.applyChange(ChangingTable.Change.APPEND_NEAR_DUPLICATE);
-          try (Scenario scenario = new Scenario(directory, 4)) {
+          try (LongJobScenario scenario = new LongJobScenario(directory, 4)) {
             String driverId = getWorkerId(3);
             AtomicInteger segmentCount = countChangedSegments(scenario);
             scenario.passCount.set(Integer.MAX_VALUE);
@@ -418,7 +276,7 @@ class MachineLossTest {
   }
 
   /** Returns a counter of the segments of added files that are sent to be matched. */
-  private static AtomicInteger countChangedSegments(Scenario scenario) {
+  private static AtomicInteger countChangedSegments(LongJobScenario scenario) {
     AtomicInteger segmentCount = new AtomicInteger();
     scenario.delivery =
         message -> {
@@ -434,7 +292,7 @@ class MachineLossTest {
 
   @Test
   void rejectsCopiesThatArriveDamagedAndHoldsTheJobForTheirShard() throws IOException {
-    try (Scenario scenario = new Scenario(root, 4)) {
+    try (LongJobScenario scenario = new LongJobScenario(root, 4)) {
       Snapshot snapshot = scenario.createSnapshot(table, 1);
       scenario.delivery =
           message -> {
@@ -459,7 +317,7 @@ class MachineLossTest {
 
   @Test
   void holdsTheJobIfAllCopiesAreDamagedOnDisk() throws IOException {
-    try (Scenario scenario = new Scenario(root, 4)) {
+    try (LongJobScenario scenario = new LongJobScenario(root, 4)) {
       Snapshot snapshot = scenario.createSnapshot(table, 1);
       CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
       // Otherwise an intact third copy may follow.
@@ -481,7 +339,7 @@ class MachineLossTest {
 
   @Test
   void findsTheCopiesAfterARestartOfAllSurvivors() throws IOException {
-    try (Scenario scenario = new Scenario(root, 4)) {
+    try (LongJobScenario scenario = new LongJobScenario(root, 4)) {
       Snapshot snapshot = scenario.createSnapshot(table, 1);
       CompletableFuture<JobOutcome> job = scenario.startJob(VICTIM_ID, 1, snapshot, CONFIG);
       scenario.waitUntilRedundant(snapshot, snapshot.countRows());
@@ -497,7 +355,7 @@ class MachineLossTest {
 
   @Test
   void givesTheSameApproximateItemsOnTheCopies() throws IOException {
-    try (Scenario scenario = new Scenario(root, 4)) {
+    try (LongJobScenario scenario = new LongJobScenario(root, 4)) {
       Snapshot snapshot = scenario.createSnapshot(table, 1);
       CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
       scenario.waitUntilRedundant(snapshot, snapshot.countRows());
@@ -526,7 +384,7 @@ class MachineLossTest {
 
   @Test
   void movesTheRowsOfASlowSender() throws IOException {
-    try (Scenario scenario = new Scenario(root, 8)) {
+    try (LongJobScenario scenario = new LongJobScenario(root, 8)) {
       Snapshot snapshot = scenario.createSnapshot(table, 1);
       AtomicInteger slowSendCount = new AtomicInteger();
       scenario.delivery =
@@ -550,7 +408,7 @@ class MachineLossTest {
   /** The search waits meanwhile, so only the copies show that the worker is slow. */
   @Test
   void takesTheThirdCopiesOfASlowWorkerFromItsSecondOnes() throws IOException {
-    try (Scenario scenario = new Scenario(root, 8)) {
+    try (LongJobScenario scenario = new LongJobScenario(root, 8)) {
       Snapshot snapshot = scenario.createSnapshot(table, 1);
       AtomicInteger thirdCopyCount = new AtomicInteger();
       scenario.delivery =
@@ -576,7 +434,7 @@ class MachineLossTest {
   void movesTheRowsOfAHolderWithASlowLink() throws IOException {
 
     RandomTable large = RandomTable.create(new SplittableRandom(2), 7, 32 * 64);
-    try (Scenario scenario = new Scenario(root, 8)) {
+    try (LongJobScenario scenario = new LongJobScenario(root, 8)) {
       Snapshot snapshot = scenario.createSnapshot(large, 1);
       scenario.delivery =
           message -> {
@@ -595,8 +453,8 @@ class MachineLossTest {
     }
   }
 
-  private void assertHeldUntilVictimReturns(Scenario scenario, CompletableFuture<JobOutcome> job)
-      throws IOException {
+  private void assertHeldUntilVictimReturns(
+      LongJobScenario scenario, CompletableFuture<JobOutcome> job) throws IOException {
     scenario.resumeSearch();
     waitUntil(
         "the job is held",
