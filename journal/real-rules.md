@@ -14,6 +14,10 @@ So the first values of each selective column in the uniform sample are *anchors*
 2,048 rows for each column. Rows are drawn by their file's checksum and their index, so workers and shard order do not matter. All tests run on the pooled rows. They compare a rule with
 chance on the same rows, so the pool need not be uniform.
 
+That was wrong for a key of two columns that both have anchors. Its chance was the product of their rates in the pool, each up to a hundred times the table's. On 640 million rows of `natural` seed 9103, six accidental pairs of columns
+were reported as broken keys, one with a warning about 11 million duplicates, and their counts took about 25 s of the job. No table under 24 million rows had shown it. A pair that one column's anchors add agrees on the other only at the table's rate,
+so chance is now corrected by the uniform rows' rates (`RuleJudge.computeJointShare`). The same correction for dependencies lost `gross_amount, total_amount -> surcharge` and removed no false rule, so they do not have it.
+
 **The statistic.** Every test yields trials, an observed rate and the rate of chance (`Evidence`). A rule needs at most 15% of the predicted violations, and a Chernoff bound
 of ln(left-hand sides of its size) + 3.
 

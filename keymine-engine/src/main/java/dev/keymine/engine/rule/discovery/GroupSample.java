@@ -6,9 +6,10 @@ import java.util.List;
  * Uniformly sampled rows, and the rows of some values of each selective column, in random order. It
  * depends on the content of the shards alone, and not on their codes, order or workers.
  *
+ * @param uniformIds by row, 1 if it belongs to the uniform sample, and else the id of NULL
  * @param columns the profiled ones
  */
-public record GroupSample(int rowCount, List<Column> columns) {
+public record GroupSample(int rowCount, int[] uniformIds, List<Column> columns) {
   /** The id of NULL. */
   static final int NULL_ID = 0;
 

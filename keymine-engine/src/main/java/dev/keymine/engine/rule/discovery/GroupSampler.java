@@ -86,16 +86,19 @@ public final class GroupSampler {
   private GroupSample collectSample() {
     List<SampleGroups.Values> values = rate >= 1 ? List.of() : selectValues(drawAnchors());
     GroupSample.Column[] columns = new GroupSample.Column[columnIndexes.length];
-    fetchColumns(
-        rate,
-        values,
-        (column, codes, draws) -> {
-          int[] ids = numberValues(codes);
-          long valueCount =
-              valueCounts[column] > 0 ? valueCounts[column] : extrapolateValueCount(ids, draws);
-          columns[column] = new GroupSample.Column(columnIndexes[column], ids, valueCount);
-        });
-    return new GroupSample(columns[0].ids().length, List.of(columns));
+    double[] rowDraws =
+        fetchColumns(
+            rate,
+            values,
+            (column, codes, draws) -> {
+              int[] ids = numberValues(codes);
+              long valueCount =
+                  valueCounts[column] > 0 ? valueCounts[column] : extrapolateValueCount(ids, draws);
+              columns[column] = new GroupSample.Column(columnIndexes[column], ids, valueCount);
+            });
+    int[] uniformIds = new int[rowDraws.length];
+    Arrays.setAll(uniformIds, row -> rowDraws[row] < rate ? 1 : GroupSample.NULL_ID);
+    return new GroupSample(uniformIds.length, uniformIds, List.of(columns));
   }
 
   /** Further rows bring new values at most at the rate of the values that were seen once. */
@@ -116,23 +119,24 @@ public final class GroupSampler {
   /** Returns by column the codes of its first sampled rows, or none if it needs no anchors. */
   private long[][] drawAnchors() {
     long[][] anchors = new long[columnIndexes.length][];
-    fetchColumns(
-        rate / PILOT_DIVISOR,
-        List.of(),
-        (column, codes, _) -> {
-          int[] counts = new int[codes.length + 1];
-          long pairCount = 0;
-          for (int id : numberValues(codes)) {
-            pairCount += id == GroupSample.NULL_ID ? 0 : counts[id]++;
-          }
-          boolean isSelective =
-              pairCount < MAX_ANCHORED_AGREE_RATE * codes.length * codes.length / 2;
-          anchors[column] =
-              Arrays.stream(codes)
-                  .filter(code -> code != CodeSource.NULL_CODE)
-                  .limit(isSelective ? MAX_ANCHOR_COUNT : 0)
-                  .toArray();
-        });
+    var _ =
+        fetchColumns(
+            rate / PILOT_DIVISOR,
+            List.of(),
+            (column, codes, _) -> {
+              int[] counts = new int[codes.length + 1];
+              long pairCount = 0;
+              for (int id : numberValues(codes)) {
+                pairCount += id == GroupSample.NULL_ID ? 0 : counts[id]++;
+              }
+              boolean isSelective =
+                  pairCount < MAX_ANCHORED_AGREE_RATE * codes.length * codes.length / 2;
+              anchors[column] =
+                  Arrays.stream(codes)
+                      .filter(code -> code != CodeSource.NULL_CODE)
+                      .limit(isSelective ? MAX_ANCHOR_COUNT : 0)
+                      .toArray();
+            });
     return anchors;
   }
 
@@ -214,9 +218,13 @@ public final class GroupSampler {
         selected.stream().mapToDouble(i -> (double) groupLimit / rowCounts[i]).toArray());
   }
 
-  /** Passes the sampled codes of each column to {@code consumer}, on the compute threads. */
-  private void fetchColumns(
+  /**
+   * Passes the sampled codes of each column to {@code consumer}, on the compute threads, and
+   * returns the draw of each row.
+   */
+  private double[] fetchColumns(
       double uniformRate, List<SampleGroups.Values> values, ColumnConsumer consumer) {
+    double[] rowDraws = {};
     for (int start = 0; start < columnIndexes.length; start += batchSize) {
       int firstColumn = start;
       int[] batch =
@@ -247,7 +255,9 @@ public final class GroupSampler {
       session.compute.runAll(
           batch.length,
           i -> consumer.acceptColumn(firstColumn + i, orderCodes(parts, i, positions), draws));
+      rowDraws = draws;
     }
+    return rowDraws;
   }
 
   private static long[] orderCodes(List<SampleGroups.Rows> parts, int column, int[] positions) {

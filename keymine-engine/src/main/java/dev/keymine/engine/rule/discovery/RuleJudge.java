@@ -186,7 +186,11 @@ final class RuleJudge {
             Math.max(forcedCount, groupRows(context, realKey.minus(determined)).countPairs());
       }
       double trialCount = context.countPairs() - forcedCount;
-      double agreeRate = keyRows.refineGroups(sample.getIds(column)).countPairs() / allPairCount;
+      RowGroups columnGroups = keyRows.refineGroups(sample.getIds(column));
+      double agreeRate =
+          columnGroups.countPairs()
+              / allPairCount
+              * computeJointShare(keyRows, context, columnGroups);
       if (!new Evidence(trialCount, collisionCount / trialCount, agreeRate)
           .rejectsChance(threshold)) {
         return false;
@@ -222,6 +226,24 @@ final class RuleJudge {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns the pairs that two independent groupings of {@code rows} have in common, as a share of
+   * what the product of their rates predicts. Anchors add pairs to each, but a pair that the
+   * anchors of one have added is in the other only at the rate of the table.
+   */
+  private double computeJointShare(RowGroups rows, RowGroups first, RowGroups second) {
+    double uniformShare = rows.refineGroups(sample.uniformIds()).countPairs() / rows.countPairs();
+    return 1
+        - estimateAnchoredShare(first, uniformShare) * estimateAnchoredShare(second, uniformShare);
+  }
+
+  /** {@code uniformShare} is the share of all pairs that have two rows of the uniform sample. */
+  private double estimateAnchoredShare(RowGroups groups, double uniformShare) {
+    double expectedCount =
+        (groups.refineGroups(sample.uniformIds()).countPairs() + 1) / uniformShare;
+    return Math.max(0, 1 - expectedCount / groups.countPairs());
   }
 
   private static double countDifferingPairs(RowGroups groups, int[] ids) {
