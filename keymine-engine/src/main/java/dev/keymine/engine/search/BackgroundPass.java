@@ -97,13 +97,17 @@ final class BackgroundPass implements AutoCloseable {
     return failed;
   }
 
-  /** Starts the search up to {@code level}, unless it has been started before. */
-  void startPass(int level) {
+  /**
+   * Starts the search up to {@code level}, unless it has been started before.
+   *
+   * @param rulesListener runs once the main state has the nearly true rules; null to skip them
+   */
+  void startPass(int level, @Nullable Runnable rulesListener) {
     if (task == null) {
       session.statistics.addCount("bands", 1);
       SearchState fork = state.forkState(PairRegion.UNLIMITED, memoryBytes / MEMORY_DIVISOR);
       RoutePacer pacer = new RoutePacer(state, /* isPaced= */ true, level, session.rowCount);
-      task = new BackgroundTask<>(() -> runPass(() -> searchLevels(fork, pacer, level)));
+      task = new BackgroundTask<>(() -> runPass(() -> searchLevels(fork, pacer, level, rulesListener)));
     }
   }
 
@@ -132,13 +136,13 @@ final class BackgroundPass implements AutoCloseable {
     stopPass();
   }
 
-  private boolean searchLevels(SearchState rulesFork, RoutePacer pacer, int level) {
+  private boolean searchLevels(SearchState rulesFork, RoutePacer pacer, int level, @Nullable Runnable rulesListener) {
     rulesFork.cover.packList(session.compute);
     rulesFork.cover.getContents().runs().forEach(run -> initialRunIds.add(run.runId()));
     Shuffler urgent = shuffler.createUrgentShuffler();
     SearchState fork = rulesFork.forkState(level, memoryBytes / MEMORY_DIVISOR);
     LevelBoundedSearch search = new LevelBoundedSearch(session, fork, pacer, sample, urgent, level);
-    try (var rules = new BackgroundTask<>(() -> decideNearRules(rulesFork, urgent))) {
+    try (var rules = new BackgroundTask<>(() -> decideNearRules(rulesFork, urgent, rulesListener))) {
       if (!search.searchLevels(
           () -> ShuffleSlots.awaitResult(rules::awaitResult).addToState(fork))) {
         return false;
@@ -170,7 +174,10 @@ final class BackgroundPass implements AutoCloseable {
   }
 
   /** The first pivots have small groups, whose search gains the least from the rules. */
-  private DecidedRules decideNearRules(SearchState fork, Shuffler urgent) {
+  private DecidedRules decideNearRules(SearchState fork, Shuffler urgent, @Nullable Runnable rulesListener) {
+    if (rulesListener == null) {
+      return new DecidedRules(List.of(), collectNewSets(fork));
+    }
     int knownCount = fork.getDecidedItems().size();
     NearRuleSearch.decideRules(
         session, fork, sample, new RegionSearch(session, fork, sample, urgent));
@@ -178,6 +185,7 @@ final class BackgroundPass implements AutoCloseable {
         new DecidedRules(
             fork.getDecidedItems().stream().skip(knownCount).toList(), collectNewSets(fork));
     var _ = rules.addToState(state);
+    rulesListener.run();
     session.log.logDetail(() -> "decided near_rules=" + rules.items().size());
     return rules;
   }

@@ -432,14 +432,13 @@ final class LatticeSearch implements AutoCloseable {
         level == PairRegion.UNLIMITED ? "Regions of all levels" : "Candidates up to level " + level,
         pass.reason());
     // Before a large table's bounded pass too, whose costliest candidates extend those rules.
-    if (targetLevel == PairRegion.UNLIMITED
-        && level > getCheckedLevel() + 1
-        && !steps.hasDecidedNearRules()) {
-      if (pass.backgroundLevel() == 0) {
-        NearRuleSearch.decideRules(
-            session, searchState, Objects.requireNonNull(lastSample), regions);
-      }
-      recordSteps(steps.withNearRules());
+    boolean needsNearRules =
+        targetLevel == PairRegion.UNLIMITED
+            && level > getCheckedLevel() + 1
+            && !steps.hasDecidedNearRules();
+    if (needsNearRules && pass.backgroundLevel() == 0) {
+      NearRuleSearch.decideRules(session, searchState, Objects.requireNonNull(lastSample), regions);
+      recordNearRules();
     }
     PassProgress progress =
         level == targetLevel && mainProgress != null
@@ -454,7 +453,7 @@ final class LatticeSearch implements AutoCloseable {
     progress.startPass(
         searchState, pass, () -> pass.backgroundLevel() > 0 && background.hasFailed());
     if (pass.backgroundLevel() > 0) {
-      background.startPass(pass.backgroundLevel());
+      background.startPass(pass.backgroundLevel(), needsNearRules ? this::recordNearRules : null);
     }
     BooleanSupplier searchPivots =
         () -> regions.searchPivots(() -> searchState.getOpenRegion(level), progress);
@@ -538,6 +537,10 @@ final class LatticeSearch implements AutoCloseable {
               rules.awaitRules();
               return Objects.requireNonNull(rules.getRules()).rules();
             });
+  }
+
+  private void recordNearRules() {
+    recordSteps(steps.withNearRules());
   }
 
   private void recordSteps(FinishedSteps finishedSteps) {
