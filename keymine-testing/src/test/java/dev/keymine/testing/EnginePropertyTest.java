@@ -227,7 +227,7 @@ class EnginePropertyTest {
               SearchConfig.builder()
                   .setSampleRowCount(EngineScenario.chooseElement(random, 64, 256, 2048))
                   .setMinNearRuleRowCount(0)
-                  .setMinNearRulePivotCount(0)
+                  .setForcesNearRuleRegions(true)
                   .setShortJobWorkPerThread(EngineScenario.chooseElement(random, 20_000L, 1L << 30))
                   .setMinHeavyRowCount(EngineScenario.chooseElement(random, 4L, 1024L))
                   .setMaxWaveBytes(EngineScenario.chooseElement(random, 1024L, 1L << 30))

@@ -227,7 +227,7 @@ class FaultPropertyTest {
                 .setSampleRowCount(64)
                 .setShortJobWorkPerThread(0)
                 .setMinNearRuleRowCount(0)
-                .setMinNearRulePivotCount(0)
+                .setForcesNearRuleRegions(true)
                 .setMinPilotBytes(chooseElement(random, 1L, Long.MAX_VALUE))
                 .setMinHeavyRowCount(chooseElement(random, 16, 1024))
                 .setMaxWaveBytes(2048)

@@ -19,8 +19,7 @@ import java.util.function.LongSupplier;
  * @param maxWaveBytes the most record bytes of a wave, or of a task of several ranges
  * @param minHeavyRowCount a value with fewer rows is never heavy
  * @param minNearRuleRowCount a smaller table leaves its nearly true rules to the pivots
- * @param minNearRulePivotCount with fewer pivots, no such rule gets a region, since it would cost
- *     more than it saves their shallow trees (journal/near-rules.md)
+ * @param forcesNearRuleRegions whether such a rule gets a region whatever that costs; for tests
  * @param maxGroupRowCount a value of a region's route with more rows is always heavy
  * @param maxConflictCount the most conflicting fingerprints of a narrow shuffle that are all
  *     followed up
@@ -52,7 +51,7 @@ public record SearchConfig(
     long maxWaveBytes,
     long minHeavyRowCount,
     long minNearRuleRowCount,
-    int minNearRulePivotCount,
+    boolean forcesNearRuleRegions,
     long maxGroupRowCount,
     int maxConflictCount,
     long minPilotBytes,
@@ -80,7 +79,7 @@ public record SearchConfig(
               .setMaxWaveBytes(2 << 20)
               .setMinHeavyRowCount(256)
               .setMinNearRuleRowCount(0)
-              .setMinNearRulePivotCount(0)
+              .setForcesNearRuleRegions(true)
               .setMaxGroupRowCount(1 << 13)
               .setMinPilotBytes(16 << 10)
               .setMinCompressedRowCount(0)
@@ -123,7 +122,7 @@ public record SearchConfig(
     private long maxWaveBytes = 1L << 30;
     private long minHeavyRowCount = 1 << 14;
     private long minNearRuleRowCount = 1 << 16;
-    private int minNearRulePivotCount = 20;
+    private boolean forcesNearRuleRegions;
     private long maxGroupRowCount = Long.MAX_VALUE;
     private int maxConflictCount = 1 << 14;
     private long minPilotBytes = 64 << 20;
@@ -189,8 +188,8 @@ public record SearchConfig(
       return this;
     }
 
-    public Builder setMinNearRulePivotCount(int minNearRulePivotCount) {
-      this.minNearRulePivotCount = minNearRulePivotCount;
+    public Builder setForcesNearRuleRegions(boolean forcesNearRuleRegions) {
+      this.forcesNearRuleRegions = forcesNearRuleRegions;
       return this;
     }
 
@@ -291,7 +290,7 @@ public record SearchConfig(
           maxWaveBytes,
           minHeavyRowCount,
           minNearRuleRowCount,
-          minNearRulePivotCount,
+          forcesNearRuleRegions,
           maxGroupRowCount,
           maxConflictCount,
           minPilotBytes,

@@ -33,8 +33,15 @@ final class NearRuleSampler {
    * The rules of one LHS.
    *
    * @param unviolatedRhs the members of {@code rhs} that no sampled pair violates
+   * @param liftBits by member of {@code rhs}, log2 of how many times less often it differs in the
+   *     pairs that agree on {@code lhs} than in all pairs
    */
-  record Rules(ColumnSet lhs, ColumnSet rhs, ColumnSet unviolatedRhs) {}
+  record Rules(ColumnSet lhs, ColumnSet rhs, ColumnSet unviolatedRhs, double[] liftBits) {
+    /** Returns the highest lift of {@code members}, or 0 if there are none. */
+    double findMaxLiftBits(ColumnSet members) {
+      return Arrays.stream(members.toArray()).mapToDouble(bit -> liftBits[bit]).max().orElse(0);
+    }
+  }
 
   NearRuleSampler(SearchSpace space, RowSample sample) {
     this.space = space;
@@ -58,7 +65,7 @@ final class NearRuleSampler {
                     .filter(bit -> agreementRates[bit] == 1)
                     .toArray());
     Rules[] rules = new Rules[bits.length + 1];
-    rules[0] = new Rules(space.getEmptySet(), constants, constants);
+    rules[0] = new Rules(space.getEmptySet(), constants, constants, new double[agreementRates.length]);
     compute.runAll(
         bits.length, i -> rules[i + 1] = findRules(bits[i], repeatingRhs, agreementRates));
     return Arrays.stream(rules).filter(found -> !found.rhs.isEmpty()).toList();
@@ -67,6 +74,7 @@ final class NearRuleSampler {
   private Rules findRules(int lhsBit, ColumnSet candidates, double[] agreementRates) {
     ColumnSet rhs = space.getEmptySet();
     ColumnSet unviolatedRhs = rhs;
+    double[] liftBits = new double[agreementRates.length];
     double lhsRate = agreementRates[lhsBit];
     if (lhsRate >= Math.pow(2, -MAX_LHS_BITS)) {
       int lhsIndex = columnIndexes[lhsBit - 1];
@@ -77,12 +85,14 @@ final class NearRuleSampler {
           double rate = lhsRate - computeRate(sample.countValues(lhsIndex, columnIndexes[bit - 1]));
           if (rate <= MAX_VIOLATION_RATE && rate * MIN_LIFT <= lhsRate * differenceRate) {
             rhs = rhs.with(bit);
+            double lift = lhsRate * differenceRate / Math.max(rate, 1 / countPairs());
+            liftBits[bit] = Math.log(Math.max(MIN_LIFT, lift)) / Math.log(2);
             unviolatedRhs = rate == 0 ? unviolatedRhs.with(bit) : unviolatedRhs;
           }
         }
       }
     }
-    return new Rules(space.getEmptySet().with(lhsBit), rhs, unviolatedRhs);
+    return new Rules(space.getEmptySet().with(lhsBit), rhs, unviolatedRhs, liftBits);
   }
 
   /** Compares the last rows with their {@code previousRows}. */
@@ -101,7 +111,11 @@ final class NearRuleSampler {
 
   /** Returns the share of the sampled pairs that agree. */
   private double computeRate(Frequencies frequencies) {
+    return frequencies.pairCount() / countPairs();
+  }
+
+  private double countPairs() {
     double rowCount = sample.getRowCount();
-    return frequencies.pairCount() / Math.max(1, rowCount * (rowCount - 1) / 2);
+    return Math.max(1, rowCount * (rowCount - 1) / 2);
   }
 }

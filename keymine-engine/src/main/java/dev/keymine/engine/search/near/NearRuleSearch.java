@@ -21,14 +21,14 @@ import java.util.List;
  *
  * <p>Such a rule leaves short candidates {@code c, X -> A}, which make {@code c} and the columns of
  * X branches of nearly every node. Once the cover has all violations of the rule, plans take it to
- * hold. A rule that would cost too much is left to the pivots.
+ * hold. A rule that would cost more than it gains is left to the pivots.
  */
 public final class NearRuleSearch {
-  /** The rules' regions may cost one shuffle of all rows for this many pivots. */
-  private static final int PIVOTS_PER_SHUFFLE = 4;
+  /** A group of up to this many rows takes one worker a few seconds. */
+  private static final double MAX_SHORT_GROUP_SIZE = 1 << 20;
 
-  /** A rule's region may cost this share of what all may. */
-  private static final double MAX_RULE_SHARE = 0.4;
+  /** A larger group may have this share of one reducer's part of the table. */
+  private static final double MAX_GROUP_SHARE = 0.25;
 
   /** The filter of a rule's rows has this many buckets for each of its values, within limits. */
   private static final int BUCKETS_PER_VALUE = 256;
@@ -45,8 +45,7 @@ public final class NearRuleSearch {
   private final List<Item> plannedRules = new ArrayList<>();
 
   private final List<RegionTask> tasks = new ArrayList<>();
-  private int checkCount;
-  private double shuffleCount;
+  private int scanCount;
 
   private NearRuleSearch(
       ClusterSession session, SearchState state, RowSample sample, RegionSearch regions) {
@@ -71,14 +70,21 @@ public final class NearRuleSearch {
   }
 
   private void decideSampledRules() {
-    for (Rules rules :
-        new NearRuleSampler(state.space, sample).listRules(state.cover.getRhs(), session.compute)) {
-      compareMinorityRows(rules);
-      if (!rules.lhs().isEmpty() && pivotCount >= session.config.minNearRulePivotCount()) {
-        planRegion(new Item(rules.lhs(), removeDecided(rules.lhs(), rules.rhs())));
-      }
-    }
-    regions.searchTasks(tasks);
+    List<Rules> sampled =
+        new NearRuleSampler(state.space, sample).listRules(state.cover.getRhs(), session.compute);
+    sampled.forEach(this::compareMinorityRows);
+    NearRuleCosts costs =
+        new NearRuleCosts(
+            session.rowCount,
+            pivotCount,
+            sampled.stream()
+                .mapToDouble(
+                    rules -> rules.findMaxLiftBits(removeDecided(rules.lhs(), rules.rhs())))
+                .sum());
+    sampled.forEach(rules -> planRegion(rules, costs));
+    // The routes and the plans wait for the rules, so a large group is divided among the workers.
+    double reducerRowCount = (double) session.rowCount / session.workers.listReducerIds().size();
+    regions.searchTasks(tasks, Math.max(MAX_SHORT_GROUP_SIZE, MAX_GROUP_SHARE * reducerRowCount));
     plannedRules.forEach(state::addDecided);
     session.statistics.addCount("near_rule_regions", tasks.size());
   }
@@ -88,7 +94,7 @@ public final class NearRuleSearch {
     ColumnSet open = removeDecided(rules.lhs(), rules.unviolatedRhs());
     // The highest RHS goes first, since its closure is decided with it.
     while (!open.isEmpty()
-        && checkCount++ < pivotCount
+        && scanCount++ < pivotCount
         && MinorityRowSearch.decideRule(
             session,
             session.table,
@@ -102,9 +108,15 @@ public final class NearRuleSearch {
     }
   }
 
-  /** Plans the search of {@code rule} on only the values of its LHS that violate it. */
-  private void planRegion(Item rule) {
-    if (rule.rhs().isEmpty() || checkCount++ >= pivotCount) {
+  /** Plans the search of the open {@code rules} on only the values of the LHS that violate them. */
+  private void planRegion(Rules rules, NearRuleCosts costs) {
+    Item rule = new Item(rules.lhs(), removeDecided(rules.lhs(), rules.rhs()));
+    if (rule.lhs().isEmpty() || rule.rhs().isEmpty()) {
+      return;
+    }
+    double liftBits = rules.findMaxLiftBits(rule.rhs());
+    double gain = costs.estimateGain(liftBits);
+    if (!isAdmitted(rule, "check", liftBits, gain, costs.estimateCost(0))) {
       return;
     }
     FingerprintCheck check = regions.getFingerprintValidator().findConflicts(rule);
@@ -119,14 +131,20 @@ public final class NearRuleSearch {
                 .requireColumn(state.space.computeClosure(rule.lhs()), rule.rhs()),
             rule.lhs(),
             check.hasOverflowed() ? List.of() : List.of(createFilter(check)));
-    double count = regions.estimateShuffleCount(task, pivotCount);
-    double maxCount = (double) pivotCount / PIVOTS_PER_SHUFFLE;
-    session.log.logDetail(() -> "near %s shuffles=%.2f".formatted(rule, count));
-    if (count <= Math.min(MAX_RULE_SHARE * maxCount, maxCount - shuffleCount)) {
-      shuffleCount += count;
+    double cost = costs.estimateCost(regions.estimateRowCount(task));
+    if (isAdmitted(rule, "region", liftBits, gain, cost)) {
       plannedRules.add(rule);
       tasks.add(task);
     }
+  }
+
+  private boolean isAdmitted(Item rule, String step, double liftBits, double gain, double cost) {
+    boolean admitted = cost < gain || session.config.forcesNearRuleRegions();
+    session.log.logDetail(() ->
+        "near %s step=%s lift_bits=%.1f gain_per_row=%.0f cost_per_row=%.0f admitted=%b"
+            .formatted(
+                rule, step, liftBits, gain / session.rowCount, cost / session.rowCount, admitted));
+    return admitted;
   }
 
   private static BucketFilter createFilter(FingerprintCheck check) {

@@ -71,35 +71,37 @@ public final class RegionSearch {
     ColumnSet empty = state.space.getEmptySet();
     ColumnSet path = state.space.computeClosure(lhs);
     PairRegion region = new PairRegion(path, empty, empty, state.cover.getRhs().minus(path), 0);
-    searchTasks(List.of(new RegionTask(region, lhs, List.of())));
+    searchTasks(List.of(new RegionTask(region, lhs, List.of())), Double.POSITIVE_INFINITY);
   }
 
-  /** Finishes {@code tasks}, several at once, and then what they leave for heavy values. */
-  public void searchTasks(List<RegionTask> tasks) {
+  /**
+   * Finishes {@code tasks}, several at once, and then what they leave for heavy values. A value
+   * with over {@code maxGroupRowCount} rows is always heavy.
+   */
+  public void searchTasks(List<RegionTask> tasks, double maxGroupRowCount) {
+    int slotCount = shuffler.countConcurrentShuffles();
     List<RegionTask> open = tasks;
     while (!open.isEmpty()) {
       open =
           ShuffleSlots.mapConcurrently(
-                  open, shuffler.countConcurrentShuffles(), task -> advanceTask(task, tasks.size()))
+                  open, slotCount, task -> advanceTask(task, tasks.size(), maxGroupRowCount))
               .stream()
               .flatMap(List::stream)
               .toList();
+      slotCount = Math.max(slotCount, countCellSlots());
     }
   }
 
-  /**
-   * Returns what {@code task} costs, in shuffles of all rows, if the rows of a heavy value are
-   * shuffled again for each of {@code branchCount} branches, and the other reducers wait for the
-   * largest group.
-   */
-  public double estimateShuffleCount(RegionTask task, int branchCount) {
-    return wide.estimateShuffleCount(task, branchCount);
+  /** Estimates the rows that pass the scope of {@code task}. */
+  public double estimateRowCount(RegionTask task) {
+    return wide.estimateRowCount(task);
   }
 
   /** Searches {@code task}, and returns the cells or branches that it leaves. */
-  private List<RegionTask> advanceTask(RegionTask task, int pivotCount) {
+  private List<RegionTask> advanceTask(RegionTask task, int pivotCount, double maxGroupRowCount) {
     TaskProgress progress = new TaskProgress(task, _ -> {});
-    List<RegionSplit> splits = searchTask(progress, pivotCount);
+    double rowLimit = Math.min(maxGroupRowCount, wide.computeRowLimit(task.route(), pivotCount));
+    List<RegionSplit> splits = searchWithinLimit(progress, rowLimit);
     List<RegionTask> tasks = new ArrayList<>(progress.listCells());
     for (RegionSplit split : splits) {
       while (split.countTasks() > 0) {
@@ -154,7 +156,10 @@ public final class RegionSearch {
   }
 
   private List<RegionSplit> searchTask(TaskProgress progress, int pivotCount) {
-    double rowLimit = wide.computeRowLimit(progress.task.route(), pivotCount);
+    return searchWithinLimit(progress, wide.computeRowLimit(progress.task.route(), pivotCount));
+  }
+
+  private List<RegionSplit> searchWithinLimit(TaskProgress progress, double rowLimit) {
     if (progress.task.isCell()) {
       return cells.searchCells(progress, rowLimit);
     }

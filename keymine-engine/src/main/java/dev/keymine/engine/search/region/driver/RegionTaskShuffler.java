@@ -54,13 +54,6 @@ final class RegionTaskShuffler {
   /** The driver's memory for a holder's examples of a cell, with room for many scans at once. */
   private static final int EXAMPLE_BYTES_PER_COLUMN = 2048;
 
-  /** A group of up to this many rows takes a few seconds. */
-  private static final double MAX_SHORT_GROUP_SIZE = 1 << 20;
-
-  // A row of a larger group costs (size / UNIT_GROUP_SIZE)^GROUP_COST_EXPONENT rows of a pivot.
-  private static final double UNIT_GROUP_SIZE = 256;
-  private static final double GROUP_COST_EXPONENT = 0.35;
-
   private final ClusterSession session;
   private final SearchState state;
   private final RowSample sample;
@@ -110,33 +103,10 @@ final class RegionTaskShuffler {
         Math.min(skew.computeMemoryLimit(capacityRowCount), balancedRowCount));
   }
 
-  /** See {@link RegionSearch#estimateShuffleCount}. */
-  double estimateShuffleCount(RegionTask task, int branchCount) {
-    double rowLimit = computeRowLimit(task.route(), /* pivotCount= */ 1);
+  /** Estimates the rows that pass the scope of {@code task}. */
+  double estimateRowCount(RegionTask task) {
     ShuffleKey key = streams.createRouteKey(task.route());
-    double recordBytes = createLayout(streams.getWideColumns(task.route())).getPlannedBytes();
-    int bucketCount = countBuckets(session.rowCount * recordBytes);
-    double[] rowCounts = sample.estimateBucketRowCounts(key, task.scope(), bucketCount);
-    double sentRowCount =
-        Arrays.stream(rowCounts)
-            .map(rowCount -> rowCount * (rowCount > rowLimit ? branchCount : 1))
-            .sum();
-    double idleRowCount =
-        estimateIdleRowCount(
-            Arrays.stream(rowCounts).max().orElse(0), session.workers.listReducerIds().size());
-    return (sentRowCount + idleRowCount) / session.rowCount;
-  }
-
-  /**
-   * Returns the rows of a pivot that the other reducers could search while one searches a group of
-   * {@code groupSize} rows.
-   */
-  static double estimateIdleRowCount(double groupSize, int reducerCount) {
-    return groupSize <= MAX_SHORT_GROUP_SIZE
-        ? 0
-        : (reducerCount - 1)
-            * groupSize
-            * Math.pow(groupSize / UNIT_GROUP_SIZE, GROUP_COST_EXPONENT);
+    return sample.estimateBucketRowCounts(key, task.scope(), /* bucketCount= */ 1)[0];
   }
 
   /**
