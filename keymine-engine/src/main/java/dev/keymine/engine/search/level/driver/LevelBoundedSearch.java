@@ -34,7 +34,14 @@ public final class LevelBoundedSearch {
 
   private static final int MIN_ROUND_ROW_COUNT = 128;
   private static final int ROW_GROWTH_BITS = 3;
-  private static final double[] PILOT_SHARES = {1.0 / 2048, 1.0 / 64};
+  private static final double FIRST_PILOT_SHARE = 1.0 / 2048;
+  private static final double SECOND_PILOT_SHARE = 1.0 / 64;
+
+  /**
+   * Pilots and trials have few rows, and mostly wait for round trips. This many of them replace one
+   * concurrent shuffle.
+   */
+  private static final int SMALL_SHUFFLE_FACTOR = 4;
 
   private final ClusterSession session;
   private final SearchState state;
@@ -107,19 +114,16 @@ public final class LevelBoundedSearch {
     if (hasCandidates()) {
       searchOnOneReducer();
     }
-    for (double share : PILOT_SHARES) {
-      if (hasCandidates() && share * session.rowCount >= 2) {
-        runSteps(
-            planner.splitRoute(createRoot()).stream()
-                .<Runnable>map(route -> () -> search.runPilot(route, share))
-                .toList());
-        listCandidates();
-        decideNearRules();
-      }
+    runPilot(FIRST_PILOT_SHARE);
+    // Beside a main pass, most of those rules are being decided for addDecisions.
+    if (!pacer.isPaced) {
+      decideNearRules();
     }
+    runPilot(SECOND_PILOT_SHARE);
     if (addDecisions.getAsBoolean() && hasCandidates()) {
       listCandidates();
     }
+    decideNearRules();
     for (boolean first = true; hasCandidates(); first = false) {
       lister.setUndecided(decideCandidates(first));
       listCandidates();
@@ -148,6 +152,18 @@ public final class LevelBoundedSearch {
                 listed == null ? -1 : listed.size(),
                 state.cover.countSets(),
                 (System.nanoTime() - startNanos) / 1_000_000));
+  }
+
+  /** Refutes candidates on a {@code share} of each route's pairs. */
+  private void runPilot(double share) {
+    if (hasCandidates() && share * session.rowCount >= 2) {
+      runSteps(
+          planner.splitRoute(createRoot()).stream()
+              .<Runnable>map(route -> () -> search.runPilot(route, share))
+              .toList(),
+          countSmallShuffleSlots());
+      listCandidates();
+    }
   }
 
   private void decideNearRules() {
@@ -224,7 +240,7 @@ public final class LevelBoundedSearch {
     List<Runnable> steps = planSteps(root, relaxes, progress);
     // No other step changes the items of the state, as the checks do.
     steps.addFirst(narrow::runQueuedChecks);
-    runSteps(steps);
+    runSteps(steps, shuffler.countConcurrentShuffles());
     narrow.runQueuedChecks();
     return progress.listUndecided();
   }
@@ -246,17 +262,30 @@ public final class LevelBoundedSearch {
     if (pacer.isPaced) {
       routes.sort(Comparator.comparingInt(route -> route.columns().findHighestBit()));
     }
+    // A later trial would wait behind the whole shuffles of the earlier routes.
+    @Nullable Projection[] projections = new Projection[routes.size()];
+    List<Runnable> trials = new ArrayList<>();
     List<Runnable> steps = new ArrayList<>();
     for (int i = 0; i < routes.size(); i++) {
+      int index = i;
+      Route route = routes.get(i);
       List<Route> rest = routes.subList(i, routes.size());
-      boolean spreads = !routes.get(i).columns().equals(whole.columns());
-      steps.add(() -> decideFirstRoute(rest, relaxes, spreads, progress));
+      boolean spreads = !route.columns().equals(whole.columns());
+      trials.add(() -> projections[index] = search.planProjection(pacer.retainOpen(route), spreads));
+      steps.add(() -> decideFirstRoute(rest, projections[index], relaxes, spreads, progress));
+    }
+    if (relaxes) {
+      runSteps(trials, countSmallShuffleSlots());
     }
     return steps;
   }
 
   private void decideFirstRoute(
-      List<Route> routes, boolean relaxes, boolean spreads, RouteProgress progress) {
+      List<Route> routes,
+      @Nullable Projection projection,
+      boolean relaxes,
+      boolean spreads,
+      RouteProgress progress) {
     Route route = routes.getFirst();
     Route open = pacer.awaitTurn(routes);
     if (open.candidates().isEmpty()) {
@@ -264,7 +293,7 @@ public final class LevelBoundedSearch {
       progress.removeRoute(route);
       return;
     }
-    RouteSearch.Remainder remainder = search.decideRoute(open, relaxes, spreads);
+    RouteSearch.Remainder remainder = search.decideRoute(open, projection, spreads);
     progress.finishRoute(route, remainder);
     Route heavyRows = remainder.heavyRows();
     if (heavyRows != null) {
@@ -273,15 +302,20 @@ public final class LevelBoundedSearch {
           MinorityRowSearch.reduceRoute(session, session.table, session.stages, state, heavyRows);
       List<Runnable> steps = planSteps(rest, relaxes, progress);
       progress.removeRoute(heavyRows);
-      runSteps(steps);
+      runSteps(steps, shuffler.countConcurrentShuffles());
     }
   }
 
-  private void runSteps(List<Runnable> steps) {
+  private int countSmallShuffleSlots() {
+    int count = shuffler.countConcurrentShuffles();
+    return count == 1 ? 1 : SMALL_SHUFFLE_FACTOR * count;
+  }
+
+  private static void runSteps(List<Runnable> steps, int slotCount) {
     var _ =
         ShuffleSlots.mapConcurrently(
             steps,
-            shuffler.countConcurrentShuffles(),
+            slotCount,
             step -> {
               step.run();
               return step;

@@ -29,6 +29,13 @@ record Projection(int[] widths, int[] codeBits) {
     return compared;
   }
 
+  /** Returns the bits that {@code other} compares too. */
+  Projection intersect(Projection other) {
+    int[] common = new int[widths.length];
+    Arrays.setAll(common, column -> Math.min(widths[column], other.widths[column]));
+    return new Projection(common, codeBits);
+  }
+
   int[] getWidths(ColumnSet columns) {
     return Arrays.stream(columns.toArray()).map(column -> widths[column]).toArray();
   }

@@ -94,7 +94,8 @@ public final class RoutePacer {
         });
   }
 
-  private Route retainOpen(Route route) {
+  /** Returns {@code route} without the candidates that finished pivots have decided. */
+  Route retainOpen(Route route) {
     ColumnSet columns = getOpenColumns();
     return route.replaceCandidates(
         route.candidates().stream().filter(item -> columns.containsAll(item.lhs())).toList());

@@ -78,40 +78,60 @@ final class RouteSearch {
   }
 
   /**
-   * Decides or refutes the candidates of {@code route}.
+   * Plans from trials which bits of {@code route} to send, and returns null for all bits.
    *
-   * @param relaxes whether a projection may lack bits, which can leave a candidate as it was
    * @param splitsHeavyRows whether heavy buckets are left out
    */
-  Remainder decideRoute(Route route, boolean relaxes, boolean splitsHeavyRows) {
+  @Nullable Projection planProjection(Route route, boolean splitsHeavyRows) {
+    double[] rowCounts = shuffler.estimateBuckets(route);
+    if (splitsHeavyRows) {
+      var _ = shuffler.removeHeavyBuckets(route, rowCounts);
+    }
+    double maxRowCount =
+        Math.max(
+            (double) session.config.minHeavyRowCount(), MAX_TRIED_BUCKET_SHARE * session.rowCount);
+    if (route.candidates().isEmpty()
+        || sendsWholeRows(route, rowCounts)
+        || Arrays.stream(rowCounts).anyMatch(count -> count > maxRowCount)) {
+      return null;
+    }
+    RouteShuffler.Rows trial = shuffler.selectPilot(route, rowCounts, TRIAL_SHARE);
+    return Arrays.stream(trial.rowCounts()).sum() < MIN_TRIAL_SHARE * Arrays.stream(rowCounts).sum()
+        ? null
+        : new ProjectedSearch(session, state, shuffler, route).planProjection(trial);
+  }
+
+  /**
+   * Decides or refutes the candidates of {@code route}.
+   *
+   * @param planned a result of {@link #planProjection} for at least those candidates. It may lack
+   *     bits, which can leave a candidate as it was
+   * @param splitsHeavyRows whether heavy buckets are left out
+   */
+  Remainder decideRoute(Route route, @Nullable Projection planned, boolean splitsHeavyRows) {
     session.statistics.addCount("candidate_routes", 1);
     double[] rowCounts = shuffler.estimateBuckets(route);
     BucketFilter heavy = splitsHeavyRows ? shuffler.removeHeavyBuckets(route, rowCounts) : null;
     return new Remainder(
-        decideBuckets(route, rowCounts, relaxes), heavy == null ? null : route.addFilter(heavy));
+        decideBuckets(route, rowCounts, planned), heavy == null ? null : route.addFilter(heavy));
+  }
+
+  private boolean sendsWholeRows(Route route, double[] rowCounts) {
+    return Arrays.stream(rowCounts).sum() * shuffler.getWideBytes(route)
+        < (double) session.config.minPilotBytes();
   }
 
   /**
    * Returns the undecided candidates. Of many rows, only the candidate pairs of a projection are
    * sent whole.
    */
-  private List<Item> decideBuckets(Route route, double[] rowCounts, boolean relaxes) {
-    double wideBytes = shuffler.getWideBytes(route);
-    if (Arrays.stream(rowCounts).sum() * wideBytes < (double) session.config.minPilotBytes()) {
+  private List<Item> decideBuckets(Route route, double[] rowCounts, @Nullable Projection planned) {
+    if (sendsWholeRows(route, rowCounts)) {
       return checkWholeRows(new RouteShuffler.Rows(List.of(route), rowCounts), FINAL_PAIR_LIMIT);
     }
-    double maxRowCount =
-        Math.max(
-            (double) session.config.minHeavyRowCount(), MAX_TRIED_BUCKET_SHARE * session.rowCount);
     ProjectedSearch projected = new ProjectedSearch(session, state, shuffler, route);
-    RouteShuffler.Rows trial = shuffler.selectPilot(route, rowCounts, TRIAL_SHARE);
-    Projection projection =
-        relaxes
-                && Arrays.stream(rowCounts).allMatch(count -> count <= maxRowCount)
-                && Arrays.stream(trial.rowCounts()).sum()
-                    >= MIN_TRIAL_SHARE * Arrays.stream(rowCounts).sum()
-            ? projected.planProjection(trial)
-            : projected.createExactProjection();
+    Projection exact = projected.createExactProjection();
+    Projection projection = planned == null ? exact : planned.intersect(exact);
     ProjectedSearch.Outcome outcome = projected.findCandidatePairs(rowCounts, projection);
     List<Item> undecided = new ArrayList<>(outcome.undecided());
     if (outcome.candidatePairs() != null) {
