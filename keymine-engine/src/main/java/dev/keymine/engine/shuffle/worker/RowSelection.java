@@ -69,6 +69,21 @@ public final class RowSelection implements CodeSource {
     return codes;
   }
 
+  /** Returns the rows at the first {@code count} of the ascending {@code positions}. */
+  public CodeSource gatherRows(int[] positions, int count) {
+    int[] indexes = new int[count];
+    Arrays.setAll(indexes, i -> getRowIndex(positions[i]));
+    long[] gathered = new long[count];
+    return CodeSource.of(
+        count,
+        columnIndex -> {
+          if (count > 0) {
+            chunk.shard().gatherCodes(chunk.chunkIndex(), columnIndex, indexes, count, gathered);
+          }
+          return gathered;
+        });
+  }
+
   public int getRowIndex(int position) {
     return hasAllRows() ? position : rowIndexes[position];
   }

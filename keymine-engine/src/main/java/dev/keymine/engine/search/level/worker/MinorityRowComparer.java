@@ -5,11 +5,13 @@ import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.search.level.protocol.MinorityRowProtocol.CompareMinorityRows;
 import dev.keymine.engine.search.level.protocol.MinorityRowProtocol.Comparison;
 import dev.keymine.engine.search.level.protocol.MinorityRowProtocol.Row;
+import dev.keymine.engine.shuffle.worker.RowSelection;
 import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.kernel.record.Witnesses;
 import dev.keymine.lattice.AgreeSetCollector;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.MaximalSetFilter;
+import dev.keymine.lattice.SetList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -57,7 +59,7 @@ final class MinorityRowComparer {
   }
 
   /** Compares each of {@code rows} with the minority rows of its group that have another RHS. */
-  void compareRows(CodeSource rows, int[] groups, long[] rhsCodes) {
+  void compareRows(RowSelection rows, int[] groups, long[] rhsCodes) {
     long[] minorityRowRhs = minorityRowCodes[columnIndexes[request.groups().rhsBit() - 1]];
     int[] positions = new int[groups.length];
     int[] minorityRows = new int[groups.length];
@@ -76,17 +78,37 @@ final class MinorityRowComparer {
     comparePairs(rows, positions, minorityRows, count);
   }
 
-  private void comparePairs(CodeSource rows, int[] positions, int[] minorityRows, int count) {
-    Witnesses pairs =
+  /** Most pairs repeat an agree set, so only the others get digests. */
+  private void comparePairs(RowSelection rows, int[] positions, int[] minorityRows, int count) {
+    long[][] sets =
         Witnesses.compareRows(
-            CodeSource.gather(rows::readColumn, positions, count),
-            CodeSource.gather(column -> minorityRowCodes[column], minorityRows, count),
-            columnIndexes,
-            request.digestColumnIndexes(),
-            request.groups().nullsDistinct());
-    int addedCount = witnesses.addAll(pairs, agreeSets::add);
-    setCount.addAndGet(addedCount);
-    memory.reserve((long) BYTES_PER_SET_WORD * pairs.agreeSets().length * addedCount);
+                CodeSource.gather(rows::readColumn, positions, count),
+                gatherMinorityRows(minorityRows, count),
+                columnIndexes,
+                /* digestColumnIndexes= */ new int[0],
+                request.groups().nullsDistinct())
+            .agreeSets();
+    SetList added = new SetList(sets.length);
+    for (int i = 0; i < count; i++) {
+      if (agreeSets.add(ColumnSet.read(sets, i).words())) {
+        positions[added.size()] = positions[i];
+        minorityRows[added.size()] = minorityRows[i];
+        added.add(sets, i);
+      }
+    }
+    int addedCount = added.size();
+    Witnesses pairs = new Witnesses(added.toArrays(), new long[addedCount], new long[addedCount]);
+    int[] digestIndexes = request.digestColumnIndexes();
+    Witnesses.computeDigests(
+        rows.gatherRows(positions, addedCount), digestIndexes, pairs.firstDigests());
+    Witnesses.computeDigests(
+        gatherMinorityRows(minorityRows, addedCount), digestIndexes, pairs.secondDigests());
+    setCount.addAndGet(witnesses.addAll(pairs, _ -> true));
+    memory.reserve((long) BYTES_PER_SET_WORD * sets.length * addedCount);
+  }
+
+  private CodeSource gatherMinorityRows(int[] minorityRows, int count) {
+    return CodeSource.gather(column -> minorityRowCodes[column], minorityRows, count);
   }
 
   /** Returns the maximal sets, once no thread compares rows. */

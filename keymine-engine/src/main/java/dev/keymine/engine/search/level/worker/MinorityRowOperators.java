@@ -78,10 +78,9 @@ public final class MinorityRowOperators {
                   }
                 }
               }
-              CodeSource codes =
-                  CodeSource.gather(rows::readColumn, positions.build().toArray(), added.size());
+              CodeSource codes = rows.gatherRows(positions.build().toArray(), added.size());
               for (int field = 0;
-                  field < groups.columnIndexes().length && !added.isEmpty();
+                  field < groups.columnIndexes().length;
                   field++) {
                 long[] column = codes.readColumn(groups.columnIndexes()[field]);
                 for (int i = 0; i < added.size(); i++) {
