@@ -40,12 +40,13 @@ class BackgroundRulesTest {
     RandomTable table = NearMissTable.create(new SplittableRandom(1), 17, "id-");
     try (FaultyCluster cluster = new FaultyCluster(root, 2, Resources.DEFAULT)) {
       cluster.writeShards(table, 1);
+      PivotBlocker blocker = new PivotBlocker(cluster, () -> interimResults.getLast().checkedLevel() >= 4);
       cluster.network.setInterceptor(message -> {
         if (message.request() instanceof SampleGroups) {
           FaultyCluster.waitUntil("level 1 is reported", () -> !interimResults.isEmpty());
           Futures.sleep(Duration.ofSeconds(2));
         }
-        return cluster.network.deliverMessage(message);
+        return overlapsBoundedPass ? blocker.interceptMessage(message) : cluster.network.deliverMessage(message);
       });
       SearchConfig config =
           SearchConfig.builder()
@@ -62,9 +63,8 @@ class BackgroundRulesTest {
       assertThat(interimResults.getFirst().rules()).isNull();
       assertThat(interimResults.subList(1, interimResults.size()))
           .allSatisfy(interim -> assertThat(interim.rules()).isSameAs(result.rules()));
-      // The main pass may end before a bounded pass that runs beside it.
-      assertThat(interimResults.getLast().checkedLevel())
-          .isGreaterThanOrEqualTo(overlapsBoundedPass ? 1 : 4);
+      assertThat(interimResults).map(ProfileResult::checkedLevel).contains(4);
+      assertThat(cluster.getCounter("background_passes")).isEqualTo(overlapsBoundedPass ? 1 : 0);
     }
   }
 
@@ -77,7 +77,9 @@ class BackgroundRulesTest {
           }
 
           @Override
-          public void reportProgress(JobProgress progress) {}
+          public void reportProgress(JobProgress progress) {
+ cluster.createListener().reportProgress(progress);
+}
 
           @Override
           public void reportInterimResult(JobOutcome outcome) {
