@@ -8,8 +8,8 @@ import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.search.level.protocol.CheckCandidates;
 import dev.keymine.engine.search.level.protocol.MinorityRowProtocol.FindMinorityRows;
-import dev.keymine.engine.search.state.ResultTooLargeException;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
+import dev.keymine.engine.search.state.ResultTooLargeException;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyNetwork.Message;
 import dev.keymine.testing.reference.ReferenceProfiler;
@@ -122,13 +122,15 @@ class BackgroundPassTest {
             cluster,
             () -> {
               interimOutcomes.addAll(cluster.takeInterimOutcomes());
-              return interimOutcomes.stream().anyMatch(interim -> interim.result().checkedLevel() == 4);
+              return interimOutcomes.stream()
+                  .anyMatch(interim -> interim.result().checkedLevel() == 4);
             }));
 
     JobOutcome outcome =
         cluster.runJob(DRIVER_ID, createTag("job", 2), snapshot, TIMEOUT.toMillis(), largeConfig);
 
-    assertThat(EngineScenario.listItems(outcome.result())).isEqualTo(listExpectedItems(COLUMN_COUNT));
+    assertThat(EngineScenario.listItems(outcome.result()))
+        .isEqualTo(listExpectedItems(COLUMN_COUNT));
     assertThat(outcome.statistics().counters()).containsEntry("checkpoints_restored", 1L);
     assertThat(interimOutcomes)
         .filteredOn(interim -> interim.result().checkedLevel() == 4)
@@ -154,12 +156,7 @@ class BackgroundPassTest {
 
   private JobOutcome checkJob(Duration timeout, SearchConfig searchConfig) throws IOException {
     JobOutcome outcome =
-        cluster.runJob(
-            DRIVER_ID,
-            createTag("job", 1),
-            snapshot,
-            timeout.toMillis(),
-            searchConfig);
+        cluster.runJob(DRIVER_ID, createTag("job", 1), snapshot, timeout.toMillis(), searchConfig);
 
     assertThat(EngineScenario.listItems(outcome.result()))
         .isEqualTo(listExpectedItems(COLUMN_COUNT));
@@ -172,8 +169,7 @@ class BackgroundPassTest {
             .findFirst()
             .orElseThrow();
     assertThat(interim.result().checkedLevel()).isEqualTo(4);
-    assertThat(EngineScenario.listItems(interim.result()))
-        .isEqualTo(listExpectedItems(4));
+    assertThat(EngineScenario.listItems(interim.result())).isEqualTo(listExpectedItems(4));
     cluster.assertNothingLeaked(snapshot);
     return outcome;
   }

@@ -40,13 +40,16 @@ class BackgroundRulesTest {
     RandomTable table = NearMissTable.create(new SplittableRandom(1), 17, "id-");
     try (FaultyCluster cluster = new FaultyCluster(root, 2, Resources.DEFAULT)) {
       cluster.writeShards(table, 1);
-      PivotBlocker blocker = new PivotBlocker(cluster, () -> interimResults.getLast().checkedLevel() >= 4);
+      PivotBlocker blocker =
+          new PivotBlocker(cluster, () -> interimResults.getLast().checkedLevel() >= 4);
       cluster.network.setInterceptor(message -> {
         if (message.request() instanceof SampleGroups) {
           FaultyCluster.waitUntil("level 1 is reported", () -> !interimResults.isEmpty());
           Futures.sleep(Duration.ofSeconds(2));
         }
-        return overlapsBoundedPass ? blocker.interceptMessage(message) : cluster.network.deliverMessage(message);
+        return overlapsBoundedPass
+            ? blocker.interceptMessage(message)
+            : cluster.network.deliverMessage(message);
       });
       SearchConfig config =
           SearchConfig.builder()
@@ -78,8 +81,8 @@ class BackgroundRulesTest {
 
           @Override
           public void reportProgress(JobProgress progress) {
- cluster.createListener().reportProgress(progress);
-}
+            cluster.createListener().reportProgress(progress);
+          }
 
           @Override
           public void reportInterimResult(JobOutcome outcome) {

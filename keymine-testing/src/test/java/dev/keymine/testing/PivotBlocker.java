@@ -27,7 +27,11 @@ final class PivotBlocker implements FaultyNetwork.Interceptor {
     if (reply instanceof ValidateRows.Reply round && cluster.getCounter("bands") > 0) {
       if (!hasReportedWork.getAndSet(true)) {
         return new ValidateRows.Reply(
-            round.reports(), round.finished(), FIRST_ROUND_WORK, round.newSetCount(), round.fetch());
+            round.reports(),
+            round.finished(),
+            FIRST_ROUND_WORK,
+            round.newSetCount(),
+            round.fetch());
       }
       FaultyCluster.waitUntil("the background pass has ended", hasPassEnded);
     }

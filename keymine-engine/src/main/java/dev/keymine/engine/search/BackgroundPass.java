@@ -107,7 +107,9 @@ final class BackgroundPass implements AutoCloseable {
       session.statistics.addCount("bands", 1);
       SearchState fork = state.forkState(PairRegion.UNLIMITED, memoryBytes / MEMORY_DIVISOR);
       RoutePacer pacer = new RoutePacer(state, /* isPaced= */ true, level, session.rowCount);
-      task = new BackgroundTask<>(() -> runPass(() -> searchLevels(fork, pacer, level, rulesListener)));
+      task =
+          new BackgroundTask<>(
+              () -> runPass(() -> searchLevels(fork, pacer, level, rulesListener)));
     }
   }
 
@@ -136,13 +138,15 @@ final class BackgroundPass implements AutoCloseable {
     stopPass();
   }
 
-  private boolean searchLevels(SearchState rulesFork, RoutePacer pacer, int level, @Nullable Runnable rulesListener) {
+  private boolean searchLevels(
+      SearchState rulesFork, RoutePacer pacer, int level, @Nullable Runnable rulesListener) {
     rulesFork.cover.packList(session.compute);
     rulesFork.cover.getContents().runs().forEach(run -> initialRunIds.add(run.runId()));
     Shuffler urgent = shuffler.createUrgentShuffler();
     SearchState fork = rulesFork.forkState(level, memoryBytes / MEMORY_DIVISOR);
     LevelBoundedSearch search = new LevelBoundedSearch(session, fork, pacer, sample, urgent, level);
-    try (var rules = new BackgroundTask<>(() -> decideNearRules(rulesFork, urgent, rulesListener))) {
+    try (var rules =
+        new BackgroundTask<>(() -> decideNearRules(rulesFork, urgent, rulesListener))) {
       if (!search.searchLevels(
           () -> ShuffleSlots.awaitResult(rules::awaitResult).addToState(fork))) {
         return false;
@@ -174,7 +178,8 @@ final class BackgroundPass implements AutoCloseable {
   }
 
   /** The first pivots have small groups, whose search gains the least from the rules. */
-  private DecidedRules decideNearRules(SearchState fork, Shuffler urgent, @Nullable Runnable rulesListener) {
+  private DecidedRules decideNearRules(
+      SearchState fork, Shuffler urgent, @Nullable Runnable rulesListener) {
     if (rulesListener == null) {
       return new DecidedRules(List.of(), collectNewSets(fork));
     }

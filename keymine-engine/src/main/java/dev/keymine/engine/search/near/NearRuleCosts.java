@@ -19,7 +19,9 @@ record NearRuleCosts(long rowCount, int pivotCount, double totalLiftBits) {
   /** All rules together save at most this share, since screens test the undecided ones. */
   private static final double MAX_TOTAL_GAIN = 0.2;
 
-  /** A rule's groups are large and its region has all columns, so a row costs more than a pivot's. */
+  /**
+   * A rule's groups are large and its region has all columns, so a row costs more than a pivot's.
+   */
   private static final double REGION_WORK_FACTOR = 2;
 
   /** For a row of the table: the narrow check, and the scan of the region's shuffle. */

@@ -65,7 +65,8 @@ final class NearRuleSampler {
                     .filter(bit -> agreementRates[bit] == 1)
                     .toArray());
     Rules[] rules = new Rules[bits.length + 1];
-    rules[0] = new Rules(space.getEmptySet(), constants, constants, new double[agreementRates.length]);
+    rules[0] =
+        new Rules(space.getEmptySet(), constants, constants, new double[agreementRates.length]);
     compute.runAll(
         bits.length, i -> rules[i + 1] = findRules(bits[i], repeatingRhs, agreementRates));
     return Arrays.stream(rules).filter(found -> !found.rhs.isEmpty()).toList();

@@ -20,15 +20,8 @@ final class ImplicationCollector {
   /** A column is at most this many bits more selective than its proxies. */
   private static final double MAX_PROXY_BITS = 2;
 
-  /**
-   * Where each branch is a shuffle, a proxy may also be this many columns below. The regions between
-   * the two then send that column and split by it, which costs less than its shuffle.
-   */
-  private static final int MAX_SHUFFLE_PROXY_DISTANCE = Integer.getInteger("dist", 8);
-
   private final SearchSpace space;
-  private final List<ColumnSet> proxies;
-  private final List<ColumnSet> shuffleProxies;
+  private final List<ColumnSet> proxies = new ArrayList<>();
 
   @GuardedBy("this")
   private final Map<ColumnSet, ColumnSet> rhsByLhs = new LinkedHashMap<>();
@@ -38,8 +31,17 @@ final class ImplicationCollector {
 
   ImplicationCollector(SearchSpace space) {
     this.space = space;
-    proxies = listProxies(space, /* maxDistance= */ 0);
-    shuffleProxies = listProxies(space, MAX_SHUFFLE_PROXY_DISTANCE);
+    double[] bits = space.selectivityBits();
+    for (int bit = 0; bit < space.getBitCount(); bit++) {
+      double minBits = bits[bit] - MAX_PROXY_BITS;
+      proxies.add(
+          space
+              .getEmptySet()
+              .with(
+                  Arrays.stream(space.closures().get(bit).without(bit).toArray())
+                      .filter(lower -> bits[lower] >= minBits)
+                      .toArray()));
+    }
   }
 
   /** The cover must refute every violated extension of {@code lhs -> rhs}. */
@@ -56,27 +58,9 @@ final class ImplicationCollector {
     rhsByLhs.merge(lhs, rhs, ColumnSet::union);
   }
 
-  /** {@code shufflesBranches} is whether each branch of the plan costs a shuffle. */
-  synchronized Implications getImplications(boolean shufflesBranches) {
+  synchronized Implications getImplications() {
     List<Item> items = new ArrayList<>();
     rhsByLhs.forEach((lhs, rhs) -> items.add(new Item(lhs, rhs)));
-    return new Implications(items, shufflesBranches ? shuffleProxies : proxies);
-  }
-
-  private static List<ColumnSet> listProxies(SearchSpace space, int maxDistance) {
-    double[] bits = space.selectivityBits();
-    List<ColumnSet> proxies = new ArrayList<>();
-    for (int bit = 0; bit < space.getBitCount(); bit++) {
-      double minBits = bits[bit] - MAX_PROXY_BITS;
-      int minBit = bit - maxDistance;
-      proxies.add(
-          space
-              .getEmptySet()
-              .with(
-                  Arrays.stream(space.closures().get(bit).without(bit).toArray())
-                      .filter(lower -> lower >= minBit || bits[lower] >= minBits)
-                      .toArray()));
-    }
-    return proxies;
+    return new Implications(items, proxies);
   }
 }

@@ -345,16 +345,14 @@ public final class SearchState {
 
   /** See {@link CoverReader#planBranches}. Thread-safe. */
   public List<Branch> planBranches(PairRegion region, int[] order) {
-    Implications known =
-        implications.getImplications(
-            /* shufflesBranches= */ session.placement.getSplitsByWorker().size() > 1);
     return ActivityTrace.traceCall(
-        "plan_branches", () -> reader.planBranches(region, order, space.closures(), known));
+        "plan_branches",
+        () -> reader.planBranches(region, order, space.closures(), getImplications()));
   }
 
   /** Thread-safe. */
   public Implications getImplications() {
-    return implications.getImplications(/* shufflesBranches= */ false);
+    return implications.getImplications();
   }
 
   /** Counts work in the unit of {@link RoundResult#workCount}. Thread-safe. */

@@ -271,7 +271,8 @@ public final class LevelBoundedSearch {
       Route route = routes.get(i);
       List<Route> rest = routes.subList(i, routes.size());
       boolean spreads = !route.columns().equals(whole.columns());
-      trials.add(() -> projections[index] = search.planProjection(pacer.retainOpen(route), spreads));
+      trials.add(
+          () -> projections[index] = search.planProjection(pacer.retainOpen(route), spreads));
       steps.add(() -> decideFirstRoute(rest, projections[index], relaxes, spreads, progress));
     }
     if (relaxes) {

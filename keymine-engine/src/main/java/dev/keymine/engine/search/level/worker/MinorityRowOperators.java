@@ -79,9 +79,7 @@ public final class MinorityRowOperators {
                 }
               }
               CodeSource codes = rows.gatherRows(positions.build().toArray(), added.size());
-              for (int field = 0;
-                  field < groups.columnIndexes().length;
-                  field++) {
+              for (int field = 0; field < groups.columnIndexes().length; field++) {
                 long[] column = codes.readColumn(groups.columnIndexes()[field]);
                 for (int i = 0; i < added.size(); i++) {
                   added.get(i).codes()[field] = column[i];
