@@ -316,6 +316,8 @@ class HttpApiTest {
     HttpResponse<String> refusal = api.sendUnchecked(follower, ana, "GET", JOBS, "");
     assertThat(refusal.statusCode()).isEqualTo(421);
     assertThat(parseBody(refusal.body()).getObject("error")).containsEntry("leader_url", leader);
+    assertThat(api.sendUnchecked(follower, ana, "POST", "/api/v1/session", "").statusCode())
+        .isEqualTo(421);
     HttpResponse<String> page = api.sendUnchecked(follower, null, "GET", "/", "");
     assertThat(page.headers().firstValue("Location")).hasValue(leader + "/");
     assertThat(page.headers().firstValue("Content-Security-Policy").orElseThrow())

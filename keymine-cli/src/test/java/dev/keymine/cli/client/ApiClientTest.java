@@ -102,11 +102,7 @@ class ApiClientTest {
             CommandResult.runCommand(Map.of(), "user", "add", "ana", "--config", config)
                 .exitStatus())
         .isZero();
-    // A slow request also makes the client poll /health, without a body.
-    assertThat(requestBodies)
-        .filteredOn(body -> !body.isEmpty())
-        .hasSize(2)
-        .containsOnly(requestBodies.getFirst());
+    assertThat(requestBodies).hasSize(2).containsOnly(requestBodies.getFirst());
     assertThat(requestBodies.getFirst()).containsPattern("\"token\":\"[0-9a-f]{64}\"");
   }
 
@@ -332,8 +328,11 @@ class ApiClientTest {
     server.createContext(
         "/",
         exchange -> {
-          requestBodies.add(
-              new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+          // Whether the client polls /health depends on the duration of its request.
+          if (!exchange.getRequestURI().getPath().equals("/health")) {
+            requestBodies.add(
+                new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+          }
           handler.handle(exchange);
         });
     server.start();
