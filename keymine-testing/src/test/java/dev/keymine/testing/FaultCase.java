@@ -9,6 +9,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.rule.driver.RuleJob;
+import dev.keymine.engine.shuffle.protocol.GatherSplits;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.lattice.RealRule;
@@ -22,10 +23,13 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Injects one fault into the worker that has the only row that breaks some items. It creates a
@@ -63,10 +67,11 @@ final class FaultCase {
   private final AtomicInteger refusalCount = new AtomicInteger();
   private volatile boolean ended;
 
-  FaultCase(Fault fault, FaultSite point, SplittableRandom random, Path directory) {
+  FaultCase(Fault fault, FaultSite point, SplittableRandom random, Path directory) throws IOException {
     this.fault = fault;
     this.point = point;
     this.random = random;
+    boolean hasGatherers = point instanceof FaultPoint named && named.countGatherers() > 1;
     // With three workers each peer of the driver gets its checkpoints; seven give the tree an
     // inner node, and the relay grid an incomplete row. Twelve are gathered on three.
     workerCount =
@@ -74,10 +79,8 @@ final class FaultCase {
             ? 3
             : point == FaultPoint.VALIDATION_TREE || point.getRouting() == Routing.TWO_HOP
                 ? 7
-                : point instanceof FaultPoint named && named.countGatherers() > 1
-                    ? 12
-                    : random.nextInt(3, 5);
-    victimIndex = random.nextInt(1, workerCount);
+                : hasGatherers ? 12 : random.nextInt(3, 5);
+    victimIndex = hasGatherers ? drawGathererIndex(directory) : random.nextInt(1, workerCount);
     victimId = FaultyCluster.getWorkerId(victimIndex);
     delayMillis = random.nextInt(10, 60);
     cluster =
@@ -143,6 +146,28 @@ final class FaultCase {
       cluster.assertNothingLeaked(snapshot);
       return fired;
     }
+  }
+
+  /** Only gatherers send at such a point, so a job without a fault shows which workers they are. */
+  private int drawGathererIndex(Path directory) throws IOException {
+    Set<String> gathererIds = ConcurrentHashMap.newKeySet();
+    try (FaultyCluster trial =
+        new FaultyCluster(
+            Files.createTempDirectory(directory, "trial"), workerCount, FaultyCluster.Resources.DEFAULT)) {
+      trial.writeShards(NearMissTable.create(random, 0, "id-"), 1);
+      trial.network.setInterceptor(message -> {
+        if (message.request() instanceof GatherSplits) {
+          gathererIds.add(message.targetId());
+        }
+        return trial.network.deliverMessage(message);
+      });
+      var _ = point.runJob(trial, trial.createSnapshot("trial"));
+    }
+    int[] indexes =
+        IntStream.range(1, workerCount)
+            .filter(index -> gathererIds.contains(FaultyCluster.getWorkerId(index)))
+            .toArray();
+    return indexes[random.nextInt(indexes.length)];
   }
 
   /** A wave that was counted twice would show here, although it cannot change an item. */

@@ -13,11 +13,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Injects each kind of fault at each named {@link FaultPoint}. */
 @ChecksThreadLeaks
 class FaultMatrixTest {
-  /**
-   * The driver chooses the reducers and the gatherers, so a job may never use the victim at a
-   * point.
-   */
-  private static final int MAX_JOB_COUNT = 30;
+  /** The driver chooses the reducers as it goes, so a job may never use the victim at a point. */
+  private static final int MAX_JOB_COUNT = 6;
 
   @TempDir Path root;
 

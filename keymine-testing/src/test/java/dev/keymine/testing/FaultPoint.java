@@ -175,6 +175,10 @@ enum FaultPoint implements FaultSite {
     if (this == PARTIAL_VALIDATION) {
       return random.nextInt(1, 4);
     }
+    // A gatherer rarely has a third stage.
+    if (this == GATHERED_SEND) {
+      return random.nextInt(2);
+    }
     return stagePrefix.startsWith("search") && this != PROBE_SEND ? random.nextInt(3) : 0;
   }
 
