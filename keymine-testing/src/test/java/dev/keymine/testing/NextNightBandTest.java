@@ -119,12 +119,14 @@ class NextNightBandTest {
         .isEqualTo(4);
   }
 
-  @Test
-  void matchesReferenceInEveryInterimResult() {
+  /** A background pass stores no interim result if the main pass ends first. */
+  @ParameterizedTest
+  @CsvSource({"false, 20, 20", "true, 40, 3"})
+  void matchesReferenceInEveryInterimResult(
+      boolean overlapsBoundedPass, int seedCount, int minBandJobCount) {
     AtomicInteger bandJobCount = new AtomicInteger();
-    // A background pass can end after the main pass, so only about two seeds in three count.
     SeedRunner.checkSeeds(
-        50,
+        seedCount,
         root,
         (random, directory) -> {
           RandomTable source = createTable(random, random.nextInt(9, 12), random.nextInt(100, 250));
@@ -146,13 +148,13 @@ class NextNightBandTest {
                       .setMaxWaveBytes(chooseElement(random, 1024, 1 << 30))
                       .setMinHeavyRowCount(chooseElement(random, 16, 1 << 14))
                       .setMaxUnpackedSetCount(chooseElement(random, 64, 1 << 19))
-                      .setOverlapsBoundedPass(night != 2)
+                      .setOverlapsBoundedPass(overlapsBoundedPass)
                       .build();
               bandJobCount.addAndGet(runner.runJob(config, MEMORY_BYTES) > 1 ? 1 : 0);
             }
           }
         });
-    assertThat(bandJobCount).hasValueGreaterThanOrEqualTo(SeedRunner.usesDefaultSeeds() ? 20 : 0);
+    assertThat(bandJobCount).hasValueGreaterThanOrEqualTo(SeedRunner.usesDefaultSeeds() ? minBandJobCount : 0);
   }
 
   private int runSecondNight(int newRowCount, SearchConfig config, long memoryBytes)
