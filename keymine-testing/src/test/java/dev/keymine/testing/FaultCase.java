@@ -67,7 +67,8 @@ final class FaultCase {
   private final AtomicInteger refusalCount = new AtomicInteger();
   private volatile boolean ended;
 
-  FaultCase(Fault fault, FaultSite point, SplittableRandom random, Path directory) throws IOException {
+  FaultCase(Fault fault, FaultSite point, SplittableRandom random, Path directory)
+      throws IOException {
     this.fault = fault;
     this.point = point;
     this.random = random;
@@ -153,7 +154,9 @@ final class FaultCase {
     Set<String> gathererIds = ConcurrentHashMap.newKeySet();
     try (FaultyCluster trial =
         new FaultyCluster(
-            Files.createTempDirectory(directory, "trial"), workerCount, FaultyCluster.Resources.DEFAULT)) {
+            Files.createTempDirectory(directory, "trial"),
+            workerCount,
+            FaultyCluster.Resources.DEFAULT)) {
       trial.writeShards(NearMissTable.create(random, 0, "id-"), 1);
       trial.network.setInterceptor(message -> {
         if (message.request() instanceof GatherSplits) {

@@ -154,7 +154,8 @@ class NextNightBandTest {
             }
           }
         });
-    assertThat(bandJobCount).hasValueGreaterThanOrEqualTo(SeedRunner.usesDefaultSeeds() ? minBandJobCount : 0);
+    assertThat(bandJobCount)
+        .hasValueGreaterThanOrEqualTo(SeedRunner.usesDefaultSeeds() ? minBandJobCount : 0);
   }
 
   private int runSecondNight(int newRowCount, SearchConfig config, long memoryBytes)

@@ -24,7 +24,11 @@ final class RecordingClient {
   /** Each shows that a job took a path that small tables without faults do not need. */
   private static final List<String> RECORDED_COUNTERS =
       List.of(
+          "background_passes",
           "backups_started",
+          "bytes_saved_by_compression",
+          "near_rule_regions",
+          "partial_tasks",
           "candidate_routes",
           "heavy_routes",
           "projected_routes",
