@@ -22,15 +22,18 @@ final class BitPlanes {
 
   static final int SCORED_WORD_COUNT = MASK_COUNT + MASK_COUNT / Long.SIZE;
 
-  private static final int MAX_SLOT_BITS = 8;
+  static final int MIN_SLOT_BITS = 2;
+  static final int MAX_SLOT_BITS = 8;
+
+  /** A small group hashes to fewer bits, since it has few pairs to pay for filling the planes. */
+  private static final int MIN_HASHED_BITS = 6;
 
   /** A plane is named by the offset of its first word, which must fit a {@code char}. */
   private static final int MAX_PLANE_COUNT = (1 << Character.SIZE) / TILE_WORD_COUNT;
 
-  /** The plane without rows, and the one with all rows of the tile. */
-  static final int EMPTY_PLANE = 0;
-
-  static final int FULL_PLANE = TILE_WORD_COUNT;
+  // The plane without rows, and the one with all rows of the tile.
+  char emptyPlane;
+  char fullPlane = TILE_WORD_COUNT;
 
   // The distances in blockPlanes from each kind of step to the next. As constants, they would make
   // C2 count the loops of a few steps, and precede each with 20 to 50 instructions of range checks.
@@ -52,51 +55,45 @@ final class BitPlanes {
   /** By source, after the two constant inputs, and by row, its plane. */
   private char[][] planesBySource = new char[2][0];
 
-  /** By source, its first plane. */
+  /** The bit slices of the slots of one source, for {@link SearchKernel#fillPlanes}. */
+  final long[] slices = new long[(MAX_SLOT_BITS + 1) * TILE_WORD_COUNT];
+
+  // By source. A row's slot is the index of its plane among those of the source.
   private int[] firstPlanes = {};
+  private int[] slotBits = {};
 
   private int[] inputs = {};
   private int sourceCount;
-
-  /** Longer codes are hashed to this many bits. */
-  private int slotBits;
 
   private final long[] codes = new long[TILE_SIZE];
 
   /** One word of the record of each row of a tile, which has the codes of several sources. */
   private final long[] recordWords = new long[TILE_SIZE];
 
-  /** By slot of an exact source, the only code that has its plane, or -1. */
-  private final long[] slotCodes = new long[1 << MAX_SLOT_BITS];
+  private final CodeNumbering numbering = new CodeNumbering();
 
   /** Finds the planes of the first {@code size} of {@code rows}. */
-  void loadRows(ScoreFilter filter, RecordArray records, int[] rows, int size) {
+  void loadRows(
+      SearchKernel kernel, ScoreFilter filter, RecordArray records, int[] rows, int size) {
     sourceCount = filter.sources.size();
     if (firstPlanes.length <= sourceCount || planesBySource[0].length < size) {
       firstPlanes = new int[Math.max(sourceCount + 1, firstPlanes.length)];
+      slotBits = new int[firstPlanes.length];
+      int capacity = Integer.highestOneBit(2 * Math.max(BLOCK_SIZE, size) - 1);
       planesBySource =
           new char[firstPlanes.length - ScoreFilter.NO_PAIRS]
-              [Math.max(planesBySource[0].length, Integer.highestOneBit(2 * size - 1))];
-      Arrays.fill(getPlanes(ScoreFilter.ALL_PAIRS), (char) FULL_PLANE);
+              [Math.max(planesBySource[0].length, capacity)];
     }
-    slotBits =
-        Math.min(MAX_SLOT_BITS, Math.getExponent((double) MAX_PLANE_COUNT / (sourceCount + 1)));
-    firstPlanes[0] = FULL_PLANE + TILE_WORD_COUNT;
-    for (int i = 0; i < sourceCount; i++) {
-      int codeBits = records.comparator.getCodeBits(filter.sources.get(i).column());
-      firstPlanes[i + 1] = firstPlanes[i] + (TILE_WORD_COUNT << Math.min(codeBits, slotBits));
-    }
+    assignPlanes(kernel, filter, records.comparator, size);
+    Arrays.fill(getPlanes(ScoreFilter.NO_PAIRS), 0, size, emptyPlane);
+    Arrays.fill(getPlanes(ScoreFilter.ALL_PAIRS), 0, size, fullPlane);
     for (int start = 0; start < size; start += TILE_SIZE) {
       findSlots(filter, records, rows, start, Math.min(TILE_SIZE, size - start));
     }
     for (int i = 0; i < sourceCount; i++) {
-      ScoreFilter.Source source = filter.sources.get(i);
-      if (needsCodes(source, records.comparator)) {
-        findPlanes(source, records, rows, size, firstPlanes[i], getPlanes(i));
+      if (needsCodes(filter, i, records.comparator)) {
+        findPlanes(filter, i, records, rows, size);
       }
-    }
-    if (words.length < firstPlanes[sourceCount]) {
-      words = new long[firstPlanes[sourceCount]];
     }
     inputs = filter.inputs;
     additionEnd = filter.additionEnd * BLOCK_SIZE;
@@ -117,32 +114,15 @@ final class BitPlanes {
     }
   }
 
-  /** Fills the planes, which must be empty, with the rows from {@code start} to {@code end}. */
-  void fillTile(int start, int end) {
-    for (int source = 0; source < sourceCount; source += 3) {
-      addRows(
-          words,
-          getPlanes(source),
-          getPlanes(Math.min(source + 1, sourceCount - 1)),
-          getPlanes(Math.min(source + 2, sourceCount - 1)),
-          start,
-          end);
+  /** Fills the planes with the rows from {@code start} to {@code end}. */
+  void fillTile(SearchKernel kernel, int start, int end) {
+    for (int i = 0; i < sourceCount; i++) {
+      kernel.fillPlanes(this, getPlanes(i), start, end - start, firstPlanes[i], slotBits[i]);
     }
     for (int w = 0; w < TILE_WORD_COUNT; w++) {
       int count = end - start - w * Long.SIZE;
-      words[EMPTY_PLANE + w] = 0;
-      words[FULL_PLANE + w] = count >= Long.SIZE ? -1 : (1L << Math.max(0, count)) - 1;
-    }
-  }
-
-  /** Reverts {@link #fillTile}. */
-  void clearTile(int start, int end) {
-    for (int source = 0; source < sourceCount; source++) {
-      if (firstPlanes[source + 1] - firstPlanes[source] <= (end - start) * TILE_WORD_COUNT) {
-        Arrays.fill(words, firstPlanes[source], firstPlanes[source + 1], 0);
-      } else {
-        removeRows(words, getPlanes(source), start, end);
-      }
+      words[emptyPlane + w] = 0;
+      words[fullPlane + w] = count >= Long.SIZE ? -1 : (1L << Math.max(0, count)) - 1;
     }
   }
 
@@ -150,67 +130,74 @@ final class BitPlanes {
     return planesBySource[input - ScoreFilter.NO_PAIRS];
   }
 
-  /** Takes three sources, since most updates of one wait for the previous update of that word. */
-  private static void addRows(
-      long[] planes, char[] first, char[] second, char[] third, int start, int end) {
-    for (int i = start; i < end; i++) {
-      int word = i >>> 6 & (TILE_WORD_COUNT - 1);
-      planes[first[i] + word] |= 1L << i;
-      planes[second[i] + word] |= 1L << i;
-      planes[third[i] + word] |= 1L << i;
+  /** Divides {@link #words} among the sources, for a group of {@code size} rows. */
+  private void assignPlanes(
+      SearchKernel kernel, ScoreFilter filter, RowComparator comparator, int size) {
+    int maxBits =
+        Math.min(MAX_SLOT_BITS, Math.getExponent((double) MAX_PLANE_COUNT / (sourceCount + 1)));
+    int hashedBits = Math.min(maxBits, Math.max(MIN_HASHED_BITS, countBits(size)));
+    // The two constant planes, and the words before the first block.
+    int wordCount = 3 * TILE_WORD_COUNT;
+    for (int i = 0; i < sourceCount; i++) {
+      ScoreFilter.Source source = filter.sources.get(i);
+      slotBits[i] =
+          Math.clamp(
+              comparator.getCodeBits(source.column()),
+              MIN_SLOT_BITS,
+              source.exact() ? maxBits : hashedBits);
+      wordCount += TILE_WORD_COUNT << slotBits[i];
+    }
+    words = words.length < wordCount ? new long[wordCount] : words;
+    emptyPlane = (char) kernel.findFirstBlock(words);
+    fullPlane = (char) (emptyPlane + TILE_WORD_COUNT);
+    firstPlanes[0] = fullPlane + TILE_WORD_COUNT;
+    for (int i = 0; i < sourceCount; i++) {
+      firstPlanes[i + 1] = firstPlanes[i] + (TILE_WORD_COUNT << slotBits[i]);
     }
   }
 
-  private static void removeRows(long[] planes, char[] indexes, int start, int end) {
-    for (int i = start; i < end; i++) {
-      planes[indexes[i] + (i >>> 6 & (TILE_WORD_COUNT - 1))] = 0;
-    }
+  /** Returns the bits of the numbers below {@code count}. */
+  private static int countBits(int count) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(count - 1);
   }
 
-  /** Returns whether the planes of {@code source} depend on more than one word of each record. */
-  private boolean needsCodes(ScoreFilter.Source source, RowComparator comparator) {
-    int codeBits = comparator.getCodeBits(source.column());
+  /** Returns whether the plane of a row does not follow from its code of a source alone. */
+  private boolean needsCodes(ScoreFilter filter, int sourceIndex, RowComparator comparator) {
+    ScoreFilter.Source source = filter.sources.get(sourceIndex);
     return comparator.nullsDistinct
-        || (source.exact() && codeBits > slotBits)
-        || comparator.getOffset(source.column()) % Long.SIZE + codeBits > Long.SIZE;
+        || (source.exact() && comparator.getCodeBits(source.column()) > slotBits[sourceIndex]);
   }
 
   /** Writes the planes of the other sources for {@code count} rows, reading each word only once. */
   private void findSlots(
       ScoreFilter filter, RecordArray records, int[] rows, int start, int count) {
-    int loadedWord = -1;
+    int loadedOffset = -Long.SIZE;
     for (int i : filter.sourceOrder) {
-      ScoreFilter.Source source = filter.sources.get(i);
-      if (needsCodes(source, records.comparator)) {
+      if (needsCodes(filter, i, records.comparator)) {
         continue;
       }
-      int offset = records.comparator.getOffset(source.column());
-      int codeBits = records.comparator.getCodeBits(source.column());
-      if (offset / Long.SIZE != loadedWord) {
-        loadedWord = offset / Long.SIZE;
-        gatherWords(records.words, rows, start, count, loadedWord, recordWords);
+      int column = filter.sources.get(i).column();
+      int offset = records.comparator.getOffset(column);
+      int codeBits = records.comparator.getCodeBits(column);
+      if (offset + codeBits > loadedOffset + Long.SIZE) {
+        loadedOffset = offset % Long.SIZE + codeBits > Long.SIZE ? offset : offset & -Long.SIZE;
+        gatherWords(records.words, rows, start, count, loadedOffset, recordWords);
       }
-      char[] target = getPlanes(i);
-      if (codeBits > slotBits) {
-        hashSlots(
-            recordWords,
-            count,
-            RecordLayout.createMask(codeBits),
-            offset,
-            firstPlanes[i],
-            target,
-            start);
-      } else {
-        extractSlots(
-            recordWords, count, (1 << codeBits) - 1, offset, firstPlanes[i], target, start);
-      }
+      writePlanes(i, recordWords, count, offset - loadedOffset, codeBits, start);
     }
   }
 
-  private static void gatherWords(
-      long[] records, int[] rows, int start, int count, int word, long[] target) {
-    for (int i = 0; i < count; i++) {
-      target[i] = records[rows[start + i] + word];
+  /** Writes the planes of the rows from {@code start} on, whose codes are at {@code shift}. */
+  private void writePlanes(
+      int sourceIndex, long[] values, int count, int shift, int codeBits, int start) {
+    char[] target = getPlanes(sourceIndex);
+    int firstPlane = firstPlanes[sourceIndex];
+    int bits = slotBits[sourceIndex];
+    long mask = RecordLayout.createMask(codeBits);
+    if (codeBits > bits) {
+      hashSlots(values, count, mask, shift, bits, firstPlane, target, start);
+    } else {
+      extractSlots(values, count, (int) mask, shift, firstPlane, target, start);
     }
   }
 
@@ -222,47 +209,64 @@ final class BitPlanes {
     }
   }
 
-  private void hashSlots(
-      long[] words, int count, long mask, int shift, int firstPlane, char[] target, int start) {
+  private static void hashSlots(
+      long[] words,
+      int count,
+      long mask,
+      int shift,
+      int bits,
+      int firstPlane,
+      char[] target,
+      int start) {
     for (int i = 0; i < count; i++) {
       target[start + i] =
           (char)
               (firstPlane
-                  + (((words[i] >>> shift & mask) * Hashes.MULTIPLIER) >>> -slotBits)
+                  + (((words[i] >>> shift & mask) * Hashes.MULTIPLIER) >>> -bits)
                       * TILE_WORD_COUNT);
     }
   }
 
-  /** Writes each row's plane, from {@code firstPlane} on. */
-  private void findPlanes(
-      ScoreFilter.Source source,
-      RecordArray records,
-      int[] rows,
-      int size,
-      int firstPlane,
-      char[] target) {
-    int codeBits = records.comparator.getCodeBits(source.column());
-    boolean hashes = codeBits > slotBits;
-    long multiplier = hashes ? Hashes.MULTIPLIER : 1L << -slotBits;
-    if (hashes && source.exact()) {
-      Arrays.fill(slotCodes, -1);
+  /** Writes the 64 bits at {@code offset} of {@code count} records. */
+  private static void gatherWords(
+      long[] records, int[] rows, int start, int count, int offset, long[] target) {
+    if (offset % Long.SIZE == 0) {
+      int word = offset / Long.SIZE;
+      for (int i = 0; i < count; i++) {
+        target[i] = records[rows[start + i] + word];
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        target[i] = RecordLayout.readBits(records, rows[start + i], offset);
+      }
     }
+  }
+
+  /** Writes the plane of each row for a source that {@link #needsCodes}. */
+  private void findPlanes(
+      ScoreFilter filter, int sourceIndex, RecordArray records, int[] rows, int size) {
+    ScoreFilter.Source source = filter.sources.get(sourceIndex);
+    int codeBits = records.comparator.getCodeBits(source.column());
+    int bits = slotBits[sourceIndex];
+    int firstPlane = firstPlanes[sourceIndex];
+    boolean numbersCodes = source.exact() && codeBits > bits;
+    char[] target = getPlanes(sourceIndex);
+    numbering.restart(firstPlane, 1 << bits, emptyPlane);
     for (int start = 0; start < size; start += TILE_SIZE) {
       int count = Math.min(TILE_SIZE, size - start);
       records.readCodes(rows, start, count, source.column(), codes);
-      for (int i = 0; i < count; i++) {
-        target[start + i] =
-            (char) (firstPlane + ((codes[i] * multiplier) >>> -slotBits) * TILE_WORD_COUNT);
-      }
-      for (int i = 0; hashes && source.exact() && i < count; i++) {
-        int slot = (target[start + i] - firstPlane) / TILE_WORD_COUNT;
-        slotCodes[slot] = slotCodes[slot] < 0 ? codes[i] : slotCodes[slot];
-        target[start + i] = slotCodes[slot] == codes[i] ? target[start + i] : EMPTY_PLANE;
+      if (numbersCodes) {
+        numbering.findPlanes(codes, count, target, start);
+      } else {
+        writePlanes(sourceIndex, codes, count, 0, codeBits, start);
       }
       // Distinct NULLs share a code, but do not agree.
       for (int i = 0; records.comparator.nullsDistinct && i < count; i++) {
-        target[start + i] = codes[i] == CodeSource.NULL_CODE ? EMPTY_PLANE : target[start + i];
+        target[start + i] = codes[i] == CodeSource.NULL_CODE ? emptyPlane : target[start + i];
       }
+    }
+    if (numbersCodes) {
+      slotBits[sourceIndex] = Math.max(MIN_SLOT_BITS, countBits(numbering.getCount()));
     }
   }
 }

@@ -64,7 +64,8 @@ final class GroupScreener {
       long maxPassCount) {
     int size = group.getSize();
     sortRows(screen.scores, records, groupRows, group, partnerCount < size - 1);
-    planes.loadRows(screen.scores, records, rows, size);
+    SearchKernel kernel = round.kernels.getKernel();
+    planes.loadRows(kernel, screen.scores, records, rows, size);
     scorePassCount = 0;
     patternPassCount = 0;
     int tile = 0;
@@ -73,7 +74,7 @@ final class GroupScreener {
         tile += BitPlanes.TILE_SIZE) {
       int tileEnd = Math.min(size, tile + BitPlanes.TILE_SIZE);
       int rowEnd = Math.min(partnerCount, tileEnd - 1);
-      planes.fillTile(tile, tileEnd);
+      planes.fillTile(kernel, tile, tileEnd);
       for (int block = 0; block < rowEnd; block += BLOCK_SIZE) {
         int maskCount = scoreBlock(block, Math.min(rowEnd, block + BLOCK_SIZE), tile, tileEnd);
         while (maskCount > 0) {
@@ -83,7 +84,6 @@ final class GroupScreener {
           }
         }
       }
-      planes.clearTile(tile, tileEnd);
     }
     flushPairs(screen, records, group.node());
     int screenedSize = Math.min(size, tile);

@@ -102,7 +102,7 @@ final class GroupSearch {
     if (stack.getCopy() == null && tryReserveCopy(group)) {
       // The waiting pairs may be in the arrays that the copy overwrites.
       filter.finishBatch();
-      group = aligner.copyGroup(partitionRecords.words, stack, group);
+      group = aligner.copyGroup(round.kernels.getKernel(), partitionRecords.words, stack, group);
     }
     RecordArray groupRecords = Objects.requireNonNullElse(stack.getCopy(), partitionRecords);
     if (groupRecords != records) {

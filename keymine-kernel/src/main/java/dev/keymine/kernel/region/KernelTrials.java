@@ -33,6 +33,7 @@ final class KernelTrials {
     return List.of(
         createComparison(1),
         createComparison(3),
+        createFilling(),
         (kernel, i) -> kernel.listPairs(rows, 0, 1 + i / 2, 0, countRows(i), output, 0),
         (kernel, i) ->
             kernel.uniteDifferences(
@@ -88,6 +89,20 @@ final class KernelTrials {
       kernel.comparePairs(records, pairs, 0, countSets(i), masks, output);
       kernel.removeDiffering(records, pairs, 0, countSets(i), masks, output);
     };
+  }
+
+  private ObjIntConsumer<SearchKernel> createFilling() {
+    BitPlanes planes = new BitPlanes();
+    planes.words = output;
+    char[] rowPlanes = new char[BitPlanes.TILE_SIZE];
+    return (kernel, i) ->
+        kernel.fillPlanes(
+            planes,
+            rowPlanes,
+            0,
+            BitPlanes.TILE_SIZE - i % 2 * i * BitPlanes.TILE_WORD_COUNT,
+            0,
+            BitPlanes.MIN_SLOT_BITS + i % 2 * (i % 7));
   }
 
   ObjIntConsumer<SearchKernel> createScoring() {

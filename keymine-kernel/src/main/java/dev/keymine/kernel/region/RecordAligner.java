@@ -32,7 +32,7 @@ final class RecordAligner {
     this.maxRowCount = maxRowCount;
     packedWordCount = packed.getWordCount();
     int[] offsets = comparator.layout.offsets();
-    codeMasks = new long[comparator.recordWordCount];
+    codeMasks = new long[comparator.layout.getWordCount()];
     for (int field = 0; field < offsets.length - 1; field++) {
       int word = offsets[field] / Long.SIZE;
       long mask = RecordLayout.createMask(packed.getCodeBits(field));
@@ -48,6 +48,14 @@ final class RecordAligner {
     }
   }
 
+  /** Returns the words of a copied record, which is padded to span as few cache lines as it can. */
+  static int countPaddedWords(RecordLayout packed) {
+    int wordCount = packed.alignFields().getWordCount();
+    return wordCount < SearchKernel.BLOCK_WORD_COUNT
+        ? Integer.highestOneBit(2 * wordCount - 1)
+        : Math.ceilDiv(wordCount, SearchKernel.BLOCK_WORD_COUNT) * SearchKernel.BLOCK_WORD_COUNT;
+  }
+
   /** Returns the rows by which a copy of {@code size} rows exceeds the memory that it can reuse. */
   int countExcessRows(int size) {
     return Math.max(0, size - Math.max(maxRowCount, getReusableRowCount()));
@@ -58,25 +66,26 @@ final class RecordAligner {
   }
 
   /** Copies the records of {@code group} over the previous copy, and returns the group there. */
-  Group copyGroup(long[] partition, GroupStack stack, Group group) {
+  Group copyGroup(SearchKernel kernel, long[] partition, GroupStack stack, Group group) {
     int size = group.getSize();
-    int wordCount = codeMasks.length;
+    int wordCount = comparator.recordWordCount;
     if (size > getReusableRowCount()) {
       int capacity = Math.max(size, Math.min(maxRowCount, size + size / 4));
-      words = new long[capacity * wordCount + SearchKernel.BLOCK_WORD_COUNT];
+      words = new long[capacity * wordCount + 2 * SearchKernel.BLOCK_WORD_COUNT];
       partitionRows = new int[capacity];
     }
+    int firstRow = kernel.findFirstBlock(words) % wordCount;
     int[] rows = stack.reserveCopy(group);
     System.arraycopy(rows, group.start(), partitionRows, 0, size);
     int newCount = group.newEnd() == 0 ? 0 : moveNewRowsFirst(size, group.newEnd());
     for (int start = 0; start < size; start += BATCH_SIZE) {
       loadRecords(partition, start, Math.min(size, start + BATCH_SIZE));
-      for (int w = 0; w < wordCount; w++) {
-        copyWords(partition, start, Math.min(size, start + BATCH_SIZE), w);
+      for (int w = 0; w < codeMasks.length; w++) {
+        copyWords(partition, start, Math.min(size, start + BATCH_SIZE), w, firstRow);
       }
     }
     for (int i = 0; i < size; i++) {
-      rows[group.end() + i] = i * wordCount;
+      rows[group.end() + i] = firstRow + i * wordCount;
     }
     lastCopy = new RecordArray(words, comparator, partitionRows);
     return stack.startCopy(lastCopy, group, newCount * wordCount);
@@ -95,14 +104,14 @@ final class RecordAligner {
     loadedBits |= union;
   }
 
-  private void copyWords(long[] partition, int start, int end, int word) {
+  private void copyWords(long[] partition, int start, int end, int word, int firstRow) {
     long[] target = words;
     int[] rows = partitionRows;
     long mask = codeMasks[word];
     int offset = sourceOffsets[word];
-    int wordCount = codeMasks.length;
+    int wordCount = comparator.recordWordCount;
     for (int i = start; i < end; i++) {
-      target[i * wordCount + word] =
+      target[firstRow + i * wordCount + word] =
           Long.expand(RecordLayout.readBits(partition, rows[i], offset), mask);
     }
   }

@@ -108,7 +108,7 @@ record RoundBudget(
     long coverBytes = setBytes * setCount;
     long shareBytes = poolBytes / THREAD_DIVISOR;
     RoundLimits limits = task.limits();
-    int alignedWordCount = task.layout().alignFields().getWordCount();
+    int alignedWordCount = RecordAligner.countPaddedWords(task.layout());
     long copiedRowBytes =
         RECORD_COPIES_PER_THREAD * ((long) Long.BYTES * alignedWordCount + Integer.BYTES);
     long chunkRowBytes = copiedRowBytes + BYTES_PER_CHUNK_ROW;

@@ -37,7 +37,8 @@ final class RowComparator {
     this.aligned = aligned;
     layout = aligned ? task.layout().alignFields() : task.layout();
     long[] sent = task.sentColumns().words();
-    recordWordCount = layout.getWordCount();
+    recordWordCount =
+        aligned ? RecordAligner.countPaddedWords(task.layout()) : layout.getWordCount();
     setWordCount = sent.length;
     nullsDistinct = task.nullsDistinct();
     offsets = new int[setWordCount * Long.SIZE];

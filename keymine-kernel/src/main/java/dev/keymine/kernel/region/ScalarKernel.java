@@ -22,6 +22,11 @@ public class ScalarKernel implements SearchKernel {
   }
 
   @Override
+  public int findFirstBlock(long[] array) {
+    return 0;
+  }
+
+  @Override
   public void listPairs(
       int[] rows, int partnerStart, int partnerEnd, int start, int end, long[] pairs, int offset) {
     int count = offset;
@@ -69,6 +74,16 @@ public class ScalarKernel implements SearchKernel {
         }
         differences[w] |= union;
       }
+    }
+  }
+
+  @Override
+  public void fillPlanes(
+      BitPlanes planes, char[] rowPlanes, int start, int count, int firstPlane, int slotBits) {
+    long[] words = planes.words;
+    Arrays.fill(words, firstPlane, firstPlane + (BitPlanes.TILE_WORD_COUNT << slotBits), 0);
+    for (int i = 0; i < count; i++) {
+      words[rowPlanes[start + i] + (i >>> 6)] |= 1L << i;
     }
   }
 
@@ -157,7 +172,7 @@ public class ScalarKernel implements SearchKernel {
     for (; input < planes.inputEnd; input += planes.exclusionLength) {
       passing &= ~words[indexes[input] + w];
     }
-    return passing & words[BitPlanes.FULL_PLANE + w];
+    return passing & words[planes.fullPlane + w];
   }
 
   @Override

@@ -14,6 +14,9 @@ public interface SearchKernel {
   /** Returns whether groups are searched faster in the copies of a {@link RecordAligner}. */
   boolean prefersAlignedRecords();
 
+  /** Returns the index, below a block, from which blocks of {@code array} are read fastest. */
+  int findFirstBlock(long[] array);
+
   /**
    * Writes the pairs of each of the {@code rows} from {@code partnerStart} to {@code partnerEnd}
    * with the later ones from {@code start} to {@code end}. Both arrays have a block of padding.
@@ -37,6 +40,15 @@ public interface SearchKernel {
    */
   void uniteDifferences(
       long[] records, int[] rows, int start, int end, int wordCount, long[] differences);
+
+  /**
+   * Overwrites the 2 to the power of {@code slotBits} planes from {@code firstPlane} on with a tile
+   * of {@code count} rows. Their bits beyond those rows, and the empty plane, may get any value.
+   *
+   * @param rowPlanes from {@code start} on and in whole blocks, each row's plane or the empty one
+   */
+  void fillPlanes(
+      BitPlanes planes, char[] rowPlanes, int start, int count, int firstPlane, int slotBits);
 
   /**
    * Writes, for each row from {@code start} to {@code end}, the words from {@code firstWord} to

@@ -3,6 +3,7 @@ package dev.keymine.kernel.region;
 import dev.keymine.kernel.record.RecordLayout;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
@@ -17,8 +18,9 @@ final class VectorKernel extends ScalarKernel {
   private static final int LANE_COUNT = WORDS.length();
   private static final VectorSpecies<Integer> ROWS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(LANE_COUNT * Integer.SIZE));
+  private static final VectorSpecies<Short> PLANES = WORDS.withLanes(short.class);
 
-  /** Two lanes gain nothing on loops that compress vectors, and NEON has no such instruction. */
+  /** Two lanes gain nothing by compressing vectors or masks, and NEON has no such instructions. */
   private static final boolean COMPRESSES = LANE_COUNT > 2;
 
   /** A constructor call would make the verifier of the caller load this class. */
@@ -34,6 +36,11 @@ final class VectorKernel extends ScalarKernel {
   @Override
   public boolean prefersAlignedRecords() {
     return true;
+  }
+
+  @Override
+  public int findFirstBlock(long[] array) {
+    return CacheLines.findFirstLine(array);
   }
 
   @Override
@@ -153,6 +160,80 @@ final class VectorKernel extends ScalarKernel {
     }
   }
 
+  /** A plane is the intersection of the bit slices of the slots, or of their complements. */
+  @Override
+  public void fillPlanes(
+      BitPlanes planes, char[] rowPlanes, int start, int count, int firstPlane, int slotBits) {
+    if (!COMPRESSES) {
+      super.fillPlanes(planes, rowPlanes, start, count, firstPlane, slotBits);
+      return;
+    }
+    int wordCount = Math.ceilDiv(count, Long.SIZE);
+    for (int w = 0; w < wordCount; w++) {
+      sliceSlots(rowPlanes, start + w * Long.SIZE, firstPlane, slotBits, planes, w);
+    }
+    for (int w = 0; w < wordCount; w += LANE_COUNT) {
+      intersectSlices(planes.slices, w, slotBits, planes.words, firstPlane + w);
+    }
+  }
+
+  /** Writes one word of the slice of each bit, and then of the rows that have a plane. */
+  private static void sliceSlots(
+      char[] rowPlanes, int start, int firstPlane, int slotBits, BitPlanes planes, int word) {
+    long[] slices = planes.slices;
+    long present = 0;
+    for (int i = 0; i < Long.SIZE; i += PLANES.length()) {
+      present |=
+          ShortVector.fromCharArray(PLANES, rowPlanes, start + i)
+                  .compare(VectorOperators.NE, (short) planes.emptyPlane)
+                  .toLong()
+              << i;
+    }
+    slices[slotBits * BitPlanes.TILE_WORD_COUNT + word] = present;
+    for (int bit = 0; bit < slotBits; bit++) {
+      long slice = 0;
+      for (int i = 0; i < Long.SIZE; i += PLANES.length()) {
+        slice |=
+            ShortVector.fromCharArray(PLANES, rowPlanes, start + i)
+                    .sub((short) firstPlane)
+                    .and((short) (BitPlanes.TILE_WORD_COUNT << bit))
+                    .compare(VectorOperators.NE, (short) 0)
+                    .toLong()
+                << i;
+      }
+      slices[bit * BitPlanes.TILE_WORD_COUNT + word] = slice;
+    }
+  }
+
+  /** Divides the rows by each bit from the highest down, and by the lowest two at once. */
+  private static void intersectSlices(
+      long[] slices, int word, int slotBits, long[] planes, int start) {
+    int planeLength = BitPlanes.TILE_WORD_COUNT;
+    int end = start + (planeLength << slotBits);
+    LongVector.fromArray(WORDS, slices, slotBits * planeLength + word).intoArray(planes, start);
+    for (int bit = slotBits - 1; bit >= BitPlanes.MIN_SLOT_BITS; bit--) {
+      LongVector slice = LongVector.fromArray(WORDS, slices, bit * planeLength + word);
+      int distance = planeLength << bit;
+      for (int i = start; i < end; i += 2 * distance) {
+        LongVector rows = LongVector.fromArray(WORDS, planes, i);
+        LongVector ones = rows.and(slice);
+        rows.lanewise(VectorOperators.XOR, ones).intoArray(planes, i);
+        ones.intoArray(planes, i + distance);
+      }
+    }
+    LongVector low = LongVector.fromArray(WORDS, slices, word);
+    LongVector high = LongVector.fromArray(WORDS, slices, planeLength + word);
+    for (int i = start; i < end; i += 4 * planeLength) {
+      LongVector rows = LongVector.fromArray(WORDS, planes, i);
+      LongVector upper = rows.and(high);
+      LongVector lower = rows.lanewise(VectorOperators.XOR, upper);
+      lower.and(low).lanewise(VectorOperators.XOR, lower).intoArray(planes, i);
+      lower.and(low).intoArray(planes, i + planeLength);
+      upper.and(low).lanewise(VectorOperators.XOR, upper).intoArray(planes, i + 2 * planeLength);
+      upper.and(low).intoArray(planes, i + 3 * planeLength);
+    }
+  }
+
   @Override
   public void scorePairs(
       BitPlanes planes,
@@ -169,6 +250,7 @@ final class VectorKernel extends ScalarKernel {
 
   private static void scoreWords(
       BitPlanes planes, int start, int end, int word, long initialCount, long[] masks) {
+    // No vector that a loop carries is the receiver of a call, or C2 may allocate it at each step.
     // A constant if one vector holds a plane.
     int w = word & (BitPlanes.TILE_WORD_COUNT - LANE_COUNT);
     long[] words = planes.words;
@@ -186,45 +268,45 @@ final class VectorKernel extends ScalarKernel {
         LongVector second = LongVector.fromArray(WORDS, words, indexes[input + INPUT_LENGTH] + w);
         LongVector odd = first.lanewise(VectorOperators.XOR, second);
         LongVector firstCarry = first.and(second).or(odd.and(ones));
-        ones = ones.lanewise(VectorOperators.XOR, odd);
+        ones = odd.lanewise(VectorOperators.XOR, ones);
 
         first = LongVector.fromArray(WORDS, words, indexes[input + 2 * INPUT_LENGTH] + w);
         second = LongVector.fromArray(WORDS, words, indexes[input + 3 * INPUT_LENGTH] + w);
         odd = first.lanewise(VectorOperators.XOR, second);
         LongVector secondCarry = first.and(second).or(odd.and(ones));
-        ones = ones.lanewise(VectorOperators.XOR, odd);
+        ones = odd.lanewise(VectorOperators.XOR, ones);
 
         odd = firstCarry.lanewise(VectorOperators.XOR, secondCarry);
         firstCarry = firstCarry.and(secondCarry).or(odd.and(twos));
-        twos = twos.lanewise(VectorOperators.XOR, odd);
+        twos = odd.lanewise(VectorOperators.XOR, twos);
 
         first = LongVector.fromArray(WORDS, words, indexes[input + 4 * INPUT_LENGTH] + w);
         second = LongVector.fromArray(WORDS, words, indexes[input + 5 * INPUT_LENGTH] + w);
         odd = first.lanewise(VectorOperators.XOR, second);
         secondCarry = first.and(second).or(odd.and(twos));
-        twos = twos.lanewise(VectorOperators.XOR, odd);
+        twos = odd.lanewise(VectorOperators.XOR, twos);
 
         odd = firstCarry.lanewise(VectorOperators.XOR, secondCarry);
         firstCarry = firstCarry.and(secondCarry).or(odd.and(fours));
-        fours = fours.lanewise(VectorOperators.XOR, odd);
+        fours = odd.lanewise(VectorOperators.XOR, fours);
 
         first = LongVector.fromArray(WORDS, words, indexes[input + 6 * INPUT_LENGTH] + w);
         second = LongVector.fromArray(WORDS, words, indexes[input + 7 * INPUT_LENGTH] + w);
         odd = first.lanewise(VectorOperators.XOR, second);
         secondCarry = first.and(second).or(odd.and(twos));
-        twos = twos.lanewise(VectorOperators.XOR, odd);
+        twos = odd.lanewise(VectorOperators.XOR, twos);
 
         first = LongVector.fromArray(WORDS, words, indexes[input + 8 * INPUT_LENGTH] + w);
         odd = first.lanewise(VectorOperators.XOR, secondCarry);
         secondCarry = first.and(secondCarry).or(odd.and(fours));
-        fours = fours.lanewise(VectorOperators.XOR, odd);
+        fours = odd.lanewise(VectorOperators.XOR, fours);
 
         odd = firstCarry.lanewise(VectorOperators.XOR, secondCarry);
         firstCarry = firstCarry.and(secondCarry).or(odd.and(eights));
-        eights = eights.lanewise(VectorOperators.XOR, odd);
+        eights = odd.lanewise(VectorOperators.XOR, eights);
 
-        passing = passing.or(firstCarry.and(sixteens));
-        sixteens = sixteens.or(firstCarry);
+        passing = firstCarry.and(sixteens).or(passing);
+        sixteens = firstCarry.or(sixteens);
       }
       for (; input < planes.ruleEnd; input += planes.ruleLength) {
         LongVector rhs = LongVector.fromArray(WORDS, words, indexes[input + 3 * INPUT_LENGTH] + w);
@@ -237,9 +319,9 @@ final class VectorKernel extends ScalarKernel {
       }
       for (; input < planes.inputEnd; input += planes.exclusionLength) {
         LongVector excluded = LongVector.fromArray(WORDS, words, indexes[input] + w);
-        passing = passing.and(excluded.lanewise(VectorOperators.XOR, -1L));
+        passing = excluded.lanewise(VectorOperators.XOR, -1L).and(passing);
       }
-      passing = passing.and(LongVector.fromArray(WORDS, words, BitPlanes.FULL_PLANE + w));
+      passing = LongVector.fromArray(WORDS, words, planes.fullPlane + w).and(passing);
       int index = row * BitPlanes.TILE_WORD_COUNT + w;
       passing.intoArray(masks, index);
       masks[BitPlanes.MASK_COUNT + (index >>> 6)] |=

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 
 @SuppressWarnings("NullAway") // A copy reads neither the node nor the constants of a group.
 class RecordAlignerTest {
+  private static final SearchKernel KERNEL = KernelSelector.loadVectorKernel();
+
   @Test
   void copiesEachCodeAndKnowsItsRowInThePartition() {
     for (int seed = 0; seed < 200; seed++) {
@@ -22,6 +24,7 @@ class RecordAlignerTest {
       Group group =
           createAligner(stream)
               .copyGroup(
+                  KERNEL,
                   stream.packRecords(stream.rows),
                   stack,
                   new Group(null, 0, 1, 0, size, null, 0, newEnd, 0));
@@ -51,11 +54,11 @@ class RecordAlignerTest {
     RecordAligner aligner = createAligner(stream);
     Group whole = new Group(null, 0, 4, 0, stream.rows.size(), null, 0, 0, 0);
     GroupStack stack = listRowsInReverse(stream);
-    stack.push(aligner.copyGroup(records, stack, whole));
+    stack.push(aligner.copyGroup(KERNEL, records, stack, whole));
     GroupStack other = Objects.requireNonNull(stack.splitOffHalf(1, Integer.MAX_VALUE));
     long[] expected = stack.getCopy().words.clone();
 
-    var _ = aligner.copyGroup(new long[records.length], listRowsInReverse(stream), whole);
+    var _ = aligner.copyGroup(KERNEL, new long[records.length], listRowsInReverse(stream), whole);
 
     var _ = other.pop();
     assertThat(other.getCopy().words).isEqualTo(expected);

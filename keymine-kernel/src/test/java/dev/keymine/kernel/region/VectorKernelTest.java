@@ -116,6 +116,36 @@ class VectorKernelTest {
     }
   }
 
+  @Test
+  void fillsPlanesOfAnySize() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int trial = 0; trial < 500; trial++) {
+      int slotBits = random.nextInt(BitPlanes.MIN_SLOT_BITS, BitPlanes.MAX_SLOT_BITS + 1);
+      int count = 1 + random.nextInt(BitPlanes.TILE_SIZE);
+      int firstPlane = random.nextInt(16, 60_000);
+      char emptyPlane = (char) random.nextInt(BitPlanes.TILE_WORD_COUNT);
+      char[] rowPlanes = new char[2 * BitPlanes.TILE_SIZE];
+      for (int i = 0; i < rowPlanes.length; i++) {
+        int slot = random.nextInt(-1, 1 << slotBits);
+        rowPlanes[i] =
+            slot < 0 ? emptyPlane : (char) (firstPlane + slot * BitPlanes.TILE_WORD_COUNT);
+      }
+      assertSameResult(kernel -> {
+        BitPlanes planes = new BitPlanes();
+        planes.emptyPlane = emptyPlane;
+        planes.words = new SplittableRandom(2).longs(1 << Character.SIZE).toArray();
+        kernel.fillPlanes(planes, rowPlanes, BitPlanes.TILE_SIZE, count, firstPlane, slotBits);
+        return IntStream.range(0, BitPlanes.TILE_WORD_COUNT << slotBits)
+            .mapToLong(w ->
+                planes.words[firstPlane + w]
+                    & RecordLayout.createMask(
+                        Math.clamp(
+                            count - w % BitPlanes.TILE_WORD_COUNT * Long.SIZE, 0, Long.SIZE)))
+            .toArray();
+      });
+    }
+  }
+
   /** A call that throws would end the loading thread, and leave the worker on scalar code. */
   @Test
   void runsEveryTrialOfItsSelector() {
