@@ -15,6 +15,9 @@ final class KernelTrials {
   private static final int SET_COUNT = 203;
   private static final int RECORD_COUNT = 64;
 
+  /** With more, each inner loop is first compiled for on-stack replacement, which takes as long. */
+  private static final int SCORED_ROW_COUNT = 3;
+
   private final long[] sets = new long[SET_COUNT];
   private final long[] pairs = new long[SET_COUNT];
   private final int[] rows = new int[2 * RECORD_COUNT];
@@ -112,8 +115,7 @@ final class KernelTrials {
     return (kernel, i) -> {
       planes.ruleEnd = planes.additionEnd + (i % 4 == 1 ? 0 : 2 * planes.ruleLength);
       planes.inputEnd = planes.ruleEnd + (i % 4 == 3 ? 0 : 2 * BitPlanes.BLOCK_SIZE);
-      kernel.scorePairs(
-          planes, 0, BitPlanes.BLOCK_SIZE / 4, 1, 0, BitPlanes.TILE_WORD_COUNT, output);
+      kernel.scorePairs(planes, 0, SCORED_ROW_COUNT, 1, 0, BitPlanes.TILE_WORD_COUNT, output);
     };
   }
 }
