@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Orders the columns by their selectivity in the sample, and takes the first agree sets from it.
@@ -80,8 +81,14 @@ final class SampleSeeder {
    */
   private void seedCover(SearchState state, Frequencies[] frequencies) {
     List<int[]> classes = state.space.classes();
+    // The pairs of a constant column are as arbitrary as those of the key bit.
+    int[] bits =
+        IntStream.range(0, classes.size())
+            .filter(bit ->
+                bit == ItemBlock.KEY_BIT || frequencies[classes.get(bit)[0]].distinctCount() > 1)
+            .toArray();
     int pairLimit =
-        Math.max(MIN_SEED_PAIR_COUNT, SEED_COMPARISON_COUNT / classes.size() / classes.size());
+        Math.max(MIN_SEED_PAIR_COUNT, SEED_COMPARISON_COUNT / classes.size() / bits.length);
     AgreeSetCollector agreeSets = new AgreeSetCollector(state.universe.words().length);
     int[] columnIndexes = state.space.listFirstMembers();
     int[] digestColumnIndexes =
@@ -90,8 +97,9 @@ final class SampleSeeder {
     witnesses.addAll(
         sample.compareAdjacentRows(columnIndexes, digestColumnIndexes), agreeSets::add);
     session.compute.runAll(
-        classes.size(),
-        bit -> {
+        bits.length,
+        i -> {
+          int bit = bits[i];
           int[] firstRows = new int[Math.min(pairLimit, sample.getRowCount())];
           int[] secondRows = new int[firstRows.length];
           int pairCount = 0;
@@ -132,8 +140,9 @@ final class SampleSeeder {
           int[] second = new int[columnIndexes.length];
           int pairCount = 0;
           int readRowCount = 0;
+          int lhsCount = frequencies[columnIndexes[rhs]].distinctCount() > 1 ? first.length : 0;
           // The least selective columns come first, and are the least likely to determine the RHS.
-          for (int lhs = 0; lhs < first.length && readRowCount < MAX_ROWS_PER_RHS; lhs++) {
+          for (int lhs = 0; lhs < lhsCount && readRowCount < MAX_ROWS_PER_RHS; lhs++) {
             if (unrefuted[lhs].contains(rhs + 1)
                 && frequencies[columnIndexes[lhs]].pairCount() > 0
                 && !hasEqualPair(sample.readColumn(columnIndexes[lhs]), first, second, pairCount)) {
