@@ -32,6 +32,8 @@ set_java_options() {
     profile)
       java_options+=(
         -XX:MaxRAMPercentage=80 -XX:NewRatio=4
+        # Page faults are slow in virtual machines, and a short job touches most pages only once.
+        -XX:+UseTransparentHugePages
         # Code that gathers profiles scales badly over threads, so it waits while C2 has a backlog.
         -XX:Tier3DelayOn=1 -XX:Tier3DelayOff=0
         # Less inlining keeps C2's compilations short, and their deoptimizations local.
