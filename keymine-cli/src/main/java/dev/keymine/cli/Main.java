@@ -136,7 +136,7 @@ public final class Main implements RootCommand {
     subcommands.put("explain", () -> new ExplainCommand());
     subcommands.put("check", () -> new CheckCommand());
     subcommands.put("violations", () -> new ViolationsCommand());
-    subcommands.put("join", () -> new JoinCommand());
+    subcommands.put("join", () -> JoinCommand.createSpecification());
     subcommands.put("foreign-keys", () -> new ForeignKeysCommand());
     subcommands.put("generate", () -> new GenerateCommand());
     subcommands.put("snapshot", () -> new SnapshotCommand());

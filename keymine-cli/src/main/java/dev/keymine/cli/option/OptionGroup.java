@@ -10,7 +10,7 @@ import picocli.CommandLine.Model.PositionalParamSpec;
 import picocli.CommandLine.Spec;
 
 /**
- * Options that are declared with picocli's programmatic API. {@code profile} uses no others,
+ * Options that are declared with picocli's programmatic API. {@code profile} and {@code join} use no others,
  * because the JVM generates a class for each annotation type that is read
  * (journal/one-process-speed.md). An annotated command includes a group as a {@code @Mixin}.
  */
@@ -21,6 +21,12 @@ public abstract class OptionGroup {
   @Spec
   public final void addOptionsTo(CommandSpec command) {
     arguments.forEach(command::add);
+  }
+
+  /** Declares the options of {@code group}, and returns it. */
+  protected final <T extends OptionGroup> T includeGroup(T group) {
+    arguments.addAll(((OptionGroup) group).arguments);
+    return group;
   }
 
   protected final <T> OptionValue<T> declareOption(
@@ -64,12 +70,12 @@ public abstract class OptionGroup {
             .build());
   }
 
-  private <T> OptionValue<T> declareArgument(ArgSpec argument) {
+  protected final <T> OptionValue<T> declareArgument(ArgSpec argument) {
     arguments.add(argument);
     return new OptionValue<>(argument);
   }
 
-  private static OptionSpec.Builder describeOption(
+  protected static OptionSpec.Builder describeOption(
       String name, String label, Class<?> type, String description) {
     return OptionSpec.builder(name).paramLabel(label).type(type).description(description);
   }

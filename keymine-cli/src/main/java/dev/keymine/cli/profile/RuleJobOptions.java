@@ -68,7 +68,8 @@ final class RuleJobOptions {
   List<String> listTableArguments(CommandLine command, JobOptions options, JsonObject listing) {
     List<String> arguments =
         new ArrayList<>(snapshotName == null ? patterns : List.of("--snapshot", snapshotName));
-    CommandSpec tableOptions = CommandSpec.forAnnotatedObject(new ClientOptions());
+    CommandSpec tableOptions = CommandSpec.create();
+    new ClientOptions().addOptionsTo(tableOptions);
     FileSetOptions inputOptions = new FileSetOptions();
     inputOptions.addOptionsTo(tableOptions);
     Set<String> optionNames = tableOptions.optionsMap().keySet();

@@ -7,6 +7,8 @@ import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.option.DurationConverter;
 import dev.keymine.cli.option.FileSetOptions;
 import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.cli.option.OptionGroup;
+import dev.keymine.cli.option.OptionValue;
 import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.client.ApiClient;
@@ -18,42 +20,37 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** The options of a command that runs one job to its end, in this process or on a cluster. */
-final class SubmitOptions {
-  @Option(
-      names = "--timeout",
-      paramLabel = "DURATION",
-      converter = DurationConverter.class,
-      description = "Fail after this long, such as 90s or 3h.")
-  private @Nullable Duration timeout;
-
-  @Option(
-      names = "--priority",
-      paramLabel = "low|normal|high",
-      description = "The job's share of a busy cluster.")
-  private JobOptions.@Nullable Priority priority;
-
-  @Option(
-      names = "--request-id",
-      paramLabel = "ID",
-      description = "A repeated ID waits for the same job.")
-  private @Nullable String requestId;
-
-  @Mixin private final FileSetOptions inputOptions = new FileSetOptions();
-  @Mixin private final ClientOptions clientOptions = new ClientOptions();
+final class SubmitOptions extends OptionGroup {
+  private final OptionValue<Duration> timeout =
+      declareOption(
+          "--timeout",
+          "DURATION",
+          Duration.class,
+          new DurationConverter(),
+          "Fail after this long, such as 90s or 3h.");
+  private final OptionValue<JobOptions.Priority> priority =
+      declareOption(
+          "--priority",
+          "low|normal|high",
+          JobOptions.Priority.class,
+          "The job's share of a busy cluster.");
+  private final OptionValue<String> requestId =
+      declareOption("--request-id", "ID", String.class, "A repeated ID waits for the same job.");
+  private final FileSetOptions inputOptions = includeGroup(new FileSetOptions());
+  private final ClientOptions clientOptions = includeGroup(new ClientOptions());
 
   /** A job on a cluster that has ended. Unless {@code exitStatus} is 0, it has no result. */
   record FinishedJob(ApiClient client, String id, int exitStatus) {}
 
   /** Returns the job's options, of which {@code task} has the command's own, as in the API. */
   JobOptions toJobOptions(JsonObject task) {
+    Duration duration = timeout.find();
     return JobJson.decodeOptions(
         task.set("column_types", inputOptions.toInputOptions().table().columnTypes())
-            .set("priority", priority)
-            .set("timeout_millis", timeout == null ? null : timeout.toMillis()));
+            .set("priority", priority.find())
+            .set("timeout_millis", duration == null ? null : duration.toMillis()));
   }
 
   boolean hasConfigOption() {
@@ -91,7 +88,7 @@ final class SubmitOptions {
         inputOptions.isDefault(), "Input options apply to PATH; a snapshot has recorded its own");
     ApiClient client = clientOptions.createClient(environment);
     RemoteJobs jobs = new RemoteJobs(client);
-    JsonObject job = jobs.submitJob(snapshotName, snapshotId, options, requestId);
+    JsonObject job = jobs.submitJob(snapshotName, snapshotId, options, requestId.find());
     environment.printMessage("Job " + job.getString("id"));
     return new FinishedJob(
         client, job.getString("id"), jobs.awaitExitStatus(job, clientOptions, environment));
