@@ -17,6 +17,9 @@ final class ValueRecords {
   /** The most bytes of a record before its value. */
   static final int MAX_HEADER_BYTES = 18;
 
+  /** Short loops are compiled once, and not first for on-stack replacement. */
+  private static final int BATCH_SIZE = 512;
+
   int count;
   int[] keyIndexes = {};
   long[] rowCounts = {};
@@ -75,9 +78,8 @@ final class ValueRecords {
     int[] partitions = new int[count];
     // Element 0 counts the dropped bytes.
     int[] offsets = new int[partitionCount + 1];
-    for (int i = 0; i < count; i++) {
-      partitions[i] = selectPartition.applyAsInt(hasher.hash(data, starts[i], lengths[i]));
-      offsets[partitions[i] + 1] += getRecordStart(i + 1) - getRecordStart(i);
+    for (int start = 0; start < count; start += BATCH_SIZE) {
+      selectPartitions(start, hasher, selectPartition, partitions, offsets);
     }
     offsets[0] = 0;
     for (int partition = 0; partition < partitionCount; partition++) {
@@ -85,7 +87,28 @@ final class ValueRecords {
     }
     byte[] target = new byte[offsets[partitionCount] + ByteSlice.PADDING_BYTES];
     int[] positions = offsets.clone();
-    for (int i = 0; i < count; i++) {
+    for (int start = 0; start < count; start += BATCH_SIZE) {
+      copyRecords(start, partitions, target, positions);
+    }
+    return new Partitioned(target, offsets);
+  }
+
+  /** Fills {@code partitions} for one batch, and adds its bytes to {@code sizes}, from index 1. */
+  private void selectPartitions(
+      int firstIndex,
+      ValueHasher hasher,
+      LongToIntFunction selectPartition,
+      int[] partitions,
+      int[] sizes) {
+    for (int i = firstIndex; i < Math.min(count, firstIndex + BATCH_SIZE); i++) {
+      partitions[i] = selectPartition.applyAsInt(hasher.hash(data, starts[i], lengths[i]));
+      sizes[partitions[i] + 1] += getRecordStart(i + 1) - getRecordStart(i);
+    }
+  }
+
+  /** Copies one batch to {@code positions}, which it advances. */
+  private void copyRecords(int firstIndex, int[] partitions, byte[] target, int[] positions) {
+    for (int i = firstIndex; i < Math.min(count, firstIndex + BATCH_SIZE); i++) {
       if (partitions[i] >= 0) {
         int start = getRecordStart(i);
         int length = getRecordStart(i + 1) - start;
@@ -93,7 +116,6 @@ final class ValueRecords {
         positions[partitions[i]] += length;
       }
     }
-    return new Partitioned(target, offsets);
   }
 
   private int getRecordStart(int index) {
