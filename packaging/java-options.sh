@@ -8,8 +8,8 @@ set_aot_directory() {
   aot_directory=$home/aot/${BASH_REMATCH[2]}-$(<"$home/lib/build-id")
 }
 
-# Sets the array java_options for the role $1 (profile, worker, coordinator or client), with any
-# further arguments before the user's options.
+# Sets the array java_options for the role $1 (profile, rules, worker, coordinator or client), with
+# any further arguments before the user's options.
 set_java_options() {
   local collector=-XX:+UseParallelGC user_options
   java_options=(
@@ -29,7 +29,7 @@ set_java_options() {
   )
   case $1 in
     # journal/one-process-speed.md has the gain of each group.
-    profile)
+    profile | rules)
       java_options+=(
         -XX:MaxRAMPercentage=80 -XX:NewRatio=4
         # Page faults are slow in virtual machines, and a short job touches most pages only once.

@@ -78,7 +78,7 @@ public final class Decompressors extends DecompressorFactory {
             try (InputStream stream =
                 codec == CompressionCodec.GZIP
                     ? new GZIPInputStream(bytes, length)
-                    : new BrotliInputStream(bytes)) {
+                    : Brotli.openStream(bytes)) {
               yield stream.readNBytes(output, offset, size) + (stream.read() < 0 ? 0L : 1L);
             }
           }
@@ -87,6 +87,16 @@ public final class Decompressors extends DecompressorFactory {
     if (actualSize != size) {
       throw new IOException(
           "a %s page has %d bytes, expected %d".formatted(codec, actualSize, size));
+    }
+  }
+
+  /**
+   * The library's classes are too old for an AOT cache. Verifying a cached class that uses them
+   * would search all jars at every start.
+   */
+  private static final class Brotli {
+    static InputStream openStream(InputStream compressed) throws IOException {
+      return new BrotliInputStream(compressed);
     }
   }
 }
