@@ -420,6 +420,8 @@ final class LatticeSearch implements AutoCloseable {
     SearchState searchState = Objects.requireNonNull(state);
     int level = pass.level();
     session.statistics.addCount("bands", 1);
+    // A search up to a level mostly checks a list, which uses no vector loop.
+    if (!isLimitedByMaxLhs()) {
     session
         .context
         .kernels()
@@ -427,6 +429,7 @@ final class LatticeSearch implements AutoCloseable {
             session.rowCount,
             searchState.space.getRepeatingColumns().size(),
             session.compute.getThreadCount());
+    }
     deepestLevelBound = Math.max(deepestLevelBound, level);
     session.statistics.startStep(
         level == PairRegion.UNLIMITED ? "Regions of all levels" : "Candidates up to level " + level,
