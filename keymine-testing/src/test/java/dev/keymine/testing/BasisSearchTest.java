@@ -67,12 +67,43 @@ class BasisSearchTest {
     assertThat(counters.get("basis_item_visits")).isBetween(1L, 2L * pairCount);
   }
 
+  /** Without the close pairs, showing that no LHS of 7 columns holds would take hours. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void prefersWitnessesToALongEnumerationUnderALevelLimit(long seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    int columnCount = 80;
+    List<List<String>> rows = new ArrayList<>();
+    while (rows.size() < 10_000) {
+      rows.add(random.ints(columnCount, 0, 2).mapToObj(Integer::toString).toList());
+    }
+    // The variants of one row have too many pairs for a probe.
+    for (int column = 0; column < columnCount; column++) {
+      rows.add(rows.getFirst());
+      List<String> row = new ArrayList<>(rows.getFirst());
+      row.set(column, row.get(column).equals("0") ? "1" : "0");
+      rows.add(row);
+    }
+
+    JobOutcome outcome = profileTable(new RandomTable(columnCount, rows), random, 7);
+
+    assertThat(outcome.result().checkedLevel()).isEqualTo(7);
+    assertThat(EngineScenario.listItems(outcome.result())).isEmpty();
+    assertThat(outcome.statistics().counters()).containsKey("abandoned_enumerations");
+  }
+
   private JobOutcome profileTable(RandomTable table, SplittableRandom random) throws IOException {
+    return profileTable(table, random, -1);
+  }
+
+  private JobOutcome profileTable(RandomTable table, SplittableRandom random, int maxLhs)
+      throws IOException {
     EngineScenario scenario = new EngineScenario(3, 3, 3, Long.SIZE, false, SearchConfig.DEFAULT);
     try (LocalEngine engine = scenario.startEngine(directory)) {
       Snapshot snapshot = scenario.createSnapshot(engine, table, directory, random);
       JobOptions options =
-          new JobOptions(-1, 0, List.of(), List.of(), false, false, JobOptions.Priority.NORMAL, 3);
+          new JobOptions(
+              maxLhs, 0, List.of(), List.of(), false, false, JobOptions.Priority.NORMAL, 3);
       return engine.runJob(snapshot, options, _ -> {}, scenario.search());
     }
   }

@@ -10,8 +10,8 @@ import picocli.CommandLine.Model.PositionalParamSpec;
 import picocli.CommandLine.Spec;
 
 /**
- * Options that are declared with picocli's programmatic API. {@code profile} and {@code join} use no others,
- * because the JVM generates a class for each annotation type that is read
+ * Options that are declared with picocli's programmatic API. {@code profile} and {@code join} use
+ * no others, because the JVM generates a class for each annotation type that is read
  * (journal/one-process-speed.md). An annotated command includes a group as a {@code @Mixin}.
  */
 public abstract class OptionGroup {

@@ -422,13 +422,13 @@ final class LatticeSearch implements AutoCloseable {
     session.statistics.addCount("bands", 1);
     // A search up to a level mostly checks a list, which uses no vector loop.
     if (!isLimitedByMaxLhs()) {
-    session
-        .context
-        .kernels()
-        .startLoadingEarly(
-            session.rowCount,
-            searchState.space.getRepeatingColumns().size(),
-            session.compute.getThreadCount());
+      session
+          .context
+          .kernels()
+          .startLoadingEarly(
+              session.rowCount,
+              searchState.space.getRepeatingColumns().size(),
+              session.compute.getThreadCount());
     }
     deepestLevelBound = Math.max(deepestLevelBound, level);
     session.statistics.startStep(

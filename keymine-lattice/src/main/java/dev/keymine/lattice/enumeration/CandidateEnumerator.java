@@ -61,10 +61,13 @@ public final class CandidateEnumerator {
   private final Queue<Task> finishedTasks = new ConcurrentLinkedQueue<>();
   private final AtomicLong itemCount = new AtomicLong();
   private final AtomicLong freeForkBytes;
+  private final AtomicLong remainingWork;
   private volatile boolean sizeLimited;
   private volatile boolean truncated;
 
-  private CandidateEnumerator(NegativeCover cover, Region region, long limit, Compute compute) {
+  private CandidateEnumerator(
+      NegativeCover cover, Region region, long limit, long maxWork, Compute compute) {
+    this.remainingWork = new AtomicLong(maxWork);
     this.wordCount = cover.getRhs().words().length;
     this.maxSize = region.maxSize();
     int setCount = cover.getMatrix(compute).getSets()[0].length;
@@ -84,8 +87,15 @@ public final class CandidateEnumerator {
    */
   public static Candidates enumerateCandidates(
       NegativeCover cover, Region region, long limit, Compute compute) {
+    return enumerateCandidates(cover, region, limit, Long.MAX_VALUE, compute);
+  }
+
+  /** As the other overload, but it also overflows after {@code maxWork}, in about nanoseconds. */
+  public static Candidates enumerateCandidates(
+      NegativeCover cover, Region region, long limit, long maxWork, Compute compute) {
     int wordCount = cover.getRhs().words().length;
-    CandidateEnumerator enumerator = new CandidateEnumerator(cover, region, limit, compute);
+    CandidateEnumerator enumerator =
+        new CandidateEnumerator(cover, region, limit, maxWork, compute);
     SetMatrix matrix = cover.getMatrix(compute);
     enumerator.tasks.submit(() -> enumerator.new Task().start(matrix, cover.getRhs(), region));
     enumerator.tasks.await();
@@ -181,6 +191,7 @@ public final class CandidateEnumerator {
     private final long[] unrefuted = new long[wordCount];
     private long work;
     private long nextLimitCheckWork = TASK_WORK;
+    private long countedWork;
     private int countedItemCount;
 
     void start(SetMatrix matrix, ColumnSet coverRhs, Region region) {
@@ -210,18 +221,22 @@ public final class CandidateEnumerator {
     }
 
     private void finishEnumeration() {
+      remainingWork.addAndGet(countedWork - work);
       if (lhs.size() > 0) {
         itemCount.addAndGet(lhs.size() - countedItemCount);
         finishedTasks.add(this);
       }
     }
 
-    /** Stops all tasks if they have found more than {@code limit} items, or one has failed. */
+    /** Stops all tasks if they exceed {@code limit} items or their work, or one has failed. */
     private void checkLimit() {
-      if (itemCount.addAndGet(lhs.size() - countedItemCount) > limit || tasks.hasFailed()) {
+      if (itemCount.addAndGet(lhs.size() - countedItemCount) > limit
+          || remainingWork.addAndGet(countedWork - work) < 0
+          || tasks.hasFailed()) {
         truncated = true;
       }
       countedItemCount = lhs.size();
+      countedWork = work;
     }
 
     private void expandNode(Node node) {

@@ -8,6 +8,7 @@ import dev.keymine.engine.driver.StageRunner;
 import dev.keymine.engine.search.cost.CostModel;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.search.witness.driver.MaximalWitnessSearch;
+import dev.keymine.kernel.region.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
@@ -54,6 +55,14 @@ public final class BasisSearch {
   /** Batches of checks that decide nothing, because of collisions, before rows are sent whole. */
   private static final int MAX_UNPRODUCTIVE_COUNT = 2;
 
+  /** The work after which the enumeration of one region first gives way to the witnesses. */
+  private static final long FIRST_ENUMERATION_WORK = 1 << 27;
+
+  private static final int ENUMERATION_WORK_GROWTH = 4;
+
+  /** This many units of the enumerator cost as much as one of {@link CostModel}. */
+  private static final int ENUMERATION_UNITS_PER_WORK = 8;
+
   private final JobContext job;
   private final SearchState state;
   private final FingerprintValidator validator;
@@ -66,6 +75,7 @@ public final class BasisSearch {
   private final Random random = new Random(1);
   private int heldCount = PRIOR_HELD_COUNT;
   private int refutedCount;
+  private long enumerationWork = FIRST_ENUMERATION_WORK;
   private int batchSize = UNSUPPORTED_BATCH_SIZE;
 
   /** All candidates or, if {@code overflowed}, some of them. */
@@ -147,6 +157,10 @@ public final class BasisSearch {
       }
       List<Item> candidates = enumeration.candidates;
       if (enumeration.overflowed) {
+        if (candidates.size() < limit && hasWorkLimit()) {
+          yieldToWitnesses();
+          continue;
+        }
         if (prober.probeCandidates(candidates)) {
           continue;
         }
@@ -175,7 +189,28 @@ public final class BasisSearch {
     return false;
   }
 
+  /**
+   * Under a level limit, a cover without the close pairs may leave no candidate, and yet take
+   * exponential time to show it. So the enumeration and the witnesses take ever longer turns.
+   */
+  private void yieldToWitnesses() {
+    job.statistics.addCount("abandoned_enumerations", 1);
+    if (witnesses.hasStarted()) {
+      witnesses.resumeSearch((double) enumerationWork / ENUMERATION_UNITS_PER_WORK, isOverdue);
+      enumerationWork *= ENUMERATION_WORK_GROWTH;
+    } else {
+      var _ = witnesses.addWitnesses(isOverdue);
+    }
+  }
+
+  private boolean hasWorkLimit() {
+    return costs.getLevel() != PairRegion.UNLIMITED
+        && !validator.inheritsCover()
+        && (!witnesses.hasStarted() || canResumeSearch());
+  }
+
   private Enumeration enumerateCandidates(List<Region> regions, int limit) {
+    long maxWork = hasWorkLimit() ? enumerationWork : Long.MAX_VALUE;
     // One thread stops at the same candidates on every run, and so leads to the same probes.
     Compute compute = job.compute;
     if (prober.isProductive()) {
@@ -187,7 +222,7 @@ public final class BasisSearch {
     for (int i = regions.size() - 1; i >= 0; i--) {
       Candidates found =
           CandidateEnumerator.enumerateCandidates(
-              state.cover, regions.get(i), limit - candidates.size(), compute);
+              state.cover, regions.get(i), limit - candidates.size(), maxWork, compute);
       job.statistics.addCount("enumerated_candidates", found.items().size());
       // The enumerator may overshoot the limit by far.
       for (int item = 0; item < Math.min(found.items().size(), limit); item++) {

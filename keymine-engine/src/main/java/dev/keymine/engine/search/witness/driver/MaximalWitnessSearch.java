@@ -96,6 +96,7 @@ public final class MaximalWitnessSearch {
   /** The workers that answered the last round. */
   private int workerCount;
 
+  private boolean started;
   private boolean suspended;
 
   /** One right-hand side. */
@@ -161,8 +162,15 @@ public final class MaximalWitnessSearch {
     return rowBits < 2 * pairCountBits;
   }
 
-  /** Returns whether close pairs were found. No round starts once {@code isOverdue}. */
+  /**
+   * Starts the search, and returns whether this call found close pairs. No round starts once {@code
+   * isOverdue}.
+   */
   public boolean addWitnesses(BooleanSupplier isOverdue) {
+    if (started) {
+      return false;
+    }
+    started = true;
     if (columns.size()
         < (job.rowCount < MIN_LARGE_ROW_COUNT ? MIN_COLUMN_COUNT : MIN_LARGE_COLUMN_COUNT)) {
       return false;
@@ -178,6 +186,10 @@ public final class MaximalWitnessSearch {
         Math.max(1, Math.min(workerRowCount, job.config.witnessRowCount()) / pilotRowCount);
     runRounds(job.config.maxInitialWitnessRoundCount(), isOverdue);
     return true;
+  }
+
+  public boolean hasStarted() {
+    return started;
   }
 
   /** Returns whether the search has ended for its budget alone. */
