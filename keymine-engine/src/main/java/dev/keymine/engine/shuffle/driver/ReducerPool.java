@@ -52,6 +52,9 @@ final class ReducerPool {
   @GuardedBy("this")
   private long backupNanos = System.nanoTime();
 
+  @GuardedBy("this")
+  private long dispatchNanos = System.nanoTime();
+
   /** Waits until the holders can keep outputs that take {@code share} of their memory for those. */
   synchronized void admitStage(double share, boolean isUrgent) {
     if (share < MIN_LIMITED_SHARE) {
@@ -122,10 +125,17 @@ final class ReducerPool {
     for (StagePass<?> pass : passes) {
       pass.startTasks(heldReducers);
     }
-    long nowNanos = System.nanoTime();
-    if (nowNanos - backupNanos >= TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS)) {
-      backupNanos = nowNanos;
+    dispatchNanos = System.nanoTime();
+    if (dispatchNanos - backupNanos >= TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS)) {
+      backupNanos = dispatchNanos;
       passes.forEach(StagePass::startBackups);
+    }
+  }
+
+  /** For a thread that was woken, like those of all other passes, and has changed nothing. */
+  synchronized void dispatchTasksIfDue() {
+    if (System.nanoTime() - dispatchNanos >= TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS)) {
+      dispatchTasks();
     }
   }
 

@@ -172,12 +172,11 @@ final class StagePass<R> {
       failure = outputs.findHolderFailure();
       outputs = failure == null ? outputs : null;
     }
-    // Results wait in the driver's memory, so a stage that commits slowly starts no more tasks.
     while (tasks != null
         && outputs != null
         && failure == null
         && tasks.peekTask() != null
-        && results.size() <= MAX_TASKS_PER_REDUCER * chooser.countMembers()) {
+        && !hasCommitBacklog()) {
       Reducer reducer =
           chooser.chooseReducer(
               tasks.cutNextTask(0).bytes(),
@@ -196,6 +195,12 @@ final class StagePass<R> {
         return;
       }
     }
+  }
+
+  /** Results wait in the driver's memory. The window of a slow start limits them by itself. */
+  private boolean hasCommitBacklog() {
+    return !stage.sizing.startsSlowly()
+        && results.size() > MAX_TASKS_PER_REDUCER * chooser.countMembers();
   }
 
   boolean isUrgent() {
@@ -249,6 +254,8 @@ final class StagePass<R> {
   /** Returns null if the outputs must be packed first. */
   private @Nullable Result<R> awaitResult() {
     synchronized (pool) {
+      // The last commit, packing or failure may have freed tasks of this pass.
+      pool.dispatchTasks();
       while (true) {
         Throwable pending = failure;
         failure = null;
@@ -261,7 +268,7 @@ final class StagePass<R> {
         if (outputs == null && (queue == null || queue.hasWaitingTasks() || needsBackup)) {
           return null;
         }
-        pool.dispatchTasks();
+        pool.dispatchTasksIfDue();
         if (!results.isEmpty()) {
           return results.removeFirst();
         }

@@ -61,6 +61,9 @@ final class RegionTaskShuffler {
   private final SetCollector collector;
   private final StreamFactory streams;
 
+  /** A task that is finished once the cover has {@code reportCount} reports. */
+  private record SearchedTask(LoadedTask rows, long reportCount) {}
+
   RegionTaskShuffler(
       ClusterSession session,
       SearchState state,
@@ -290,12 +293,12 @@ final class RegionTaskShuffler {
           plan.withPartialLayouts(chooser::chooseLayout),
           rows -> {
             rounds.searchRows(rows, reply -> chooser.recordRound(rows, reply));
-            return rows;
+            return new SearchedTask(rows, collector.markReports());
           },
-          rows -> {
-            collector.flushSets();
-            session.statistics.addCount(chooser.bytesCounter, rows.receivedBytes());
-            finishTask.accept(rows);
+          searched -> {
+            collector.flushSets(searched.reportCount);
+            session.statistics.addCount(chooser.bytesCounter, searched.rows.receivedBytes());
+            finishTask.accept(searched.rows);
           });
     }
   }

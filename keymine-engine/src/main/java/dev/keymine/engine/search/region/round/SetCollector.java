@@ -2,7 +2,7 @@ package dev.keymine.engine.search.region.round;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ActivityTrace;
-import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.JobContext;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.lattice.MaximalSetFilter;
@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 
 /**
  * Adds the reports of reducers to the cover, in batches, and then passes them to the open feeds. A
@@ -23,11 +22,20 @@ public final class SetCollector {
   private final JobContext job;
   private final SearchState state;
   private final Set<SetFeed> feeds = ConcurrentHashMap.newKeySet();
-  private final Semaphore flushPermit = new Semaphore(1);
 
   /** A report is removed only once the cover has it. */
   @GuardedBy("this")
   private final List<Report> queuedReports = new ArrayList<>();
+
+  /** The reports that have been removed from {@link #queuedReports}. */
+  @GuardedBy("this")
+  private long flushedCount;
+
+  @GuardedBy("this")
+  private long queuedSetCount;
+
+  @GuardedBy("this")
+  private boolean isFlushing;
 
   private record Report(SetFeed source, PackedSets sets) {}
 
@@ -38,13 +46,41 @@ public final class SetCollector {
 
   /** Returns once the cover has all sets that were queued before this call. */
   public void flushSets() {
+    flushSets(countReports());
+  }
+
+  /**
+   * Returns once the cover has the first {@code reportCount} reports. One batch serves all callers
+   * that wait, so a call waits for at most two.
+   */
+  public void flushSets(long reportCount) {
     ActivityTrace.traceAction(
-        "flush_sets", () -> Futures.runWithPermits(flushPermit, 1, this::addQueuedReports));
+        "flush_sets",
+        () -> {
+          if (awaitFlush(reportCount)) {
+            flushBatch();
+          }
+        });
+  }
+
+  /**
+   * Returns the number of reports so far, for a later {@link #flushSets(long)}. It flushes them at
+   * once if the queue is full.
+   */
+  public long markReports() {
+    long maxSetCount = Math.min(state.reader.getMaxSelectionCount(), state.getWitnessBudget(1, 0));
+    long reportCount = countReports();
+    if (countQueuedSets() > maxSetCount) {
+      flushSets(reportCount);
+    }
+    return reportCount;
   }
 
   /** Leaves the queued sets to a later flush if one is running, since that may take seconds. */
   void tryFlushSets() {
-    Futures.runIfPermitFree(flushPermit, this::addQueuedReports);
+    if (tryStartFlush()) {
+      flushBatch();
+    }
   }
 
   void addFeed(SetFeed feed) {
@@ -57,6 +93,48 @@ public final class SetCollector {
 
   synchronized void queueSets(SetFeed source, PackedSets sets) {
     queuedReports.add(new Report(source, sets));
+    queuedSetCount += sets.countSets();
+  }
+
+  private synchronized long countReports() {
+    return flushedCount + queuedReports.size();
+  }
+
+  private synchronized long countQueuedSets() {
+    return queuedSetCount;
+  }
+
+  private synchronized boolean tryStartFlush() {
+    boolean wasIdle = !isFlushing;
+    isFlushing = true;
+    return wasIdle;
+  }
+
+  /** Returns false once others have flushed {@code reportCount}, or true if the caller must. */
+  private synchronized boolean awaitFlush(long reportCount) {
+    while (flushedCount < reportCount) {
+      if (tryStartFlush()) {
+        return true;
+      }
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw KeymineException.from(e);
+      }
+    }
+    return false;
+  }
+
+  private void flushBatch() {
+    try {
+      addQueuedReports();
+    } finally {
+      synchronized (this) {
+        isFlushing = false;
+        notifyAll();
+      }
+    }
   }
 
   private void addQueuedReports() {
@@ -73,10 +151,13 @@ public final class SetCollector {
       state.addPackedSets(List.of(sets));
       feeds.forEach(feed -> feed.offerSets(source, sets));
     });
+    long setCount = batch.stream().mapToLong(report -> report.sets.countSets()).sum();
     synchronized (this) {
       queuedReports.subList(0, batch.size()).clear();
+      flushedCount += batch.size();
+      queuedSetCount -= setCount;
     }
-    batch.forEach(report -> job.statistics.addCount("reported_sets", report.sets.countSets()));
+    job.statistics.addCount("reported_sets", setCount);
   }
 
   private PackedSets mergeReports(List<PackedSets> reports) {
