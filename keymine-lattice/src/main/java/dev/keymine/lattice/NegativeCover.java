@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The newest sets are in a list, which is compacted each time that it has doubled. When it is
  * full, they move to packed <em>runs</em>, which the owner compacts through {@link #replaceRuns}.
+ * From then on, the list only collects the next runs.
  * Thread-safe; a reader never waits for a writer.
  */
 public final class NegativeCover {
@@ -240,10 +241,12 @@ public final class NegativeCover {
   private void extendList(long[][] agreeSets, Compute compute) {
     list.addAll(agreeSets, agreeSets[0].length);
     contents.updateAndGet(old -> old.withList(list.createView(), 1));
-    if (list.size() >= Math.min(maxListSize, Math.max(MIN_COMPACTION_SIZE, 2 * compactedSize))) {
+    boolean isPacked = !getContents().runs.isEmpty();
+    if (!isPacked
+        && list.size() >= Math.min(maxListSize, Math.max(MIN_COMPACTION_SIZE, 2 * compactedSize))) {
       compactList(compute);
     }
-    if (compactedSize > maxListSize / 2) {
+    if ((isPacked ? list.size() : compactedSize) > maxListSize / 2) {
       moveListToRuns(compute);
     }
   }

@@ -59,6 +59,9 @@ public final class CoverCompactor {
   /** By highest member, the end of the running compaction of its runs. */
   private final Map<Integer, CompletableFuture<Boolean>> compactionEnds = new ConcurrentHashMap<>();
 
+  /** By highest member, the bytes that its last compaction has kept. */
+  private final Map<Integer, Double> keptBytes = new ConcurrentHashMap<>();
+
   public CoverCompactor(ClusterSession session, NegativeCover cover, CoverBudget budget) {
     this.session = session;
     this.budget = budget;
@@ -75,7 +78,7 @@ public final class CoverCompactor {
     if (failure != null) {
       throw KeymineException.from(failure);
     }
-    compactGroups(CoverCompactor::hasGrown, getSearchRangeSize(), this::runInBackground);
+    compactGroups(this::hasGrown, getSearchRangeSize(), this::runInBackground);
   }
 
   /** Compacts the whole cover, in ranges as large as the memory allows. */
@@ -130,10 +133,13 @@ public final class CoverCompactor {
         (long) CompactSets.BYTES_PER_SET_WORD * wordCount);
   }
 
-  private static boolean hasGrown(List<Run> runs) {
-    return runs.size() > MAX_RUN_COUNT
-        || sumBytes(runs.stream().filter(run -> !run.compacted()).toList())
-            > MAX_NEW_SHARE * sumBytes(runs);
+  /** Runs that are each compacted still make each other redundant, so only the first is not new. */
+  private boolean hasGrown(List<Run> runs) {
+    Run first = runs.getFirst();
+    double oldBytes =
+        keptBytes.getOrDefault(
+            first.findHighestBit(), first.compacted() ? sumBytes(List.of(first)) : 0);
+    return runs.size() > MAX_RUN_COUNT || oldBytes < (1 - MAX_NEW_SHARE) * sumBytes(runs);
   }
 
   private static boolean isFinal(List<Run> runs) {
@@ -211,6 +217,8 @@ public final class CoverCompactor {
               return part;
             });
     cover.replaceRuns(runs, parts);
+    PackedSets kept = PackedSets.concatenate(wordCount, parts);
+    keptBytes.put(runs.getFirst().findHighestBit(), (double) kept.countBytes());
     session.statistics.addCount("compacted_ranges", parts.size());
     session.log.logDetail(() ->
         "compaction bit=%d ranges=%d sets=%d kept=%d ms=%d"
@@ -218,7 +226,7 @@ public final class CoverCompactor {
                 runs.getFirst().findHighestBit(),
                 parts.size(),
                 sets.countSets(),
-                PackedSets.concatenate(wordCount, parts).countSets(),
+                kept.countSets(),
                 (System.nanoTime() - startNanos) / 1_000_000));
   }
 
