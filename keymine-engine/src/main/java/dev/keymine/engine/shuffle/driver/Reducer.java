@@ -18,6 +18,9 @@ final class Reducer {
   /** One task of a small table keeps about this many threads busy. */
   private static final int THREADS_PER_TASK = 4;
 
+  /** Tasks with up to this share of the capacity keep the cores busy while a large one loads. */
+  private static final double SMALL_TASKS_SHARE = 0.25;
+
   private static final double MIN_MEMORY_FACTOR = 1.0 / 64;
   private static final double MEMORY_RECOVERY_FACTOR = 1.25;
 
@@ -74,7 +77,10 @@ final class Reducer {
 
   /** Returns whether a task of {@code bytes} fits beside the running ones. One always may run. */
   boolean canHold(double bytes) {
-    return taskCount == 0 || taskBytes + bytes <= memoryFactor * getCapacityBytes();
+    double capacityBytes = memoryFactor * getCapacityBytes();
+    return taskCount == 0
+        || taskBytes + bytes <= capacityBytes
+        || taskBytes <= SMALL_TASKS_SHARE * capacityBytes;
   }
 
   void addTask(double bytes) {

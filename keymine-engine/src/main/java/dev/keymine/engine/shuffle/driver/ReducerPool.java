@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Hands the tasks of a job's concurrent stages to its workers, the urgent and then the oldest stage
- * first, and limits the stages whose outputs the holders keep. Its lock also guards each {@link
+ * first (see also {@link StagePriority}), and limits the stages whose outputs the holders keep. Its lock also guards each {@link
  * Reducer} and {@link StagePass}.
  */
 final class ReducerPool {
@@ -112,17 +112,15 @@ final class ReducerPool {
   /** Starts every task that a worker can take now, and then backups on the idle workers. */
   synchronized void dispatchTasks() {
     Set<Reducer> heldReducers = new HashSet<>();
+    List<StagePass<?>> ordered = orderPasses();
     // The next stage's slow start must be over when the running ones end.
     int activeCount = 0;
-    for (StagePass<?> pass : passes) {
-      if (!pass.isUrgent()
-          && pass.hasWaitingTasks()
-          && activeCount++ < WARM_STAGE_COUNT
-          && pass.isWarmingUp()) {
+    for (StagePass<?> pass : ordered) {
+      if (!pass.isUrgent() && activeCount++ < WARM_STAGE_COUNT && pass.isWarmingUp()) {
         pass.startTasks(heldReducers);
       }
     }
-    for (StagePass<?> pass : passes) {
+    for (StagePass<?> pass : ordered) {
       pass.startTasks(heldReducers);
     }
     dispatchNanos = System.nanoTime();
@@ -130,6 +128,24 @@ final class ReducerPool {
       backupNanos = dispatchNanos;
       passes.forEach(StagePass::startBackups);
     }
+  }
+
+  /** Returns the passes with waiting tasks, in the order in which they get workers. */
+  @GuardedBy("this")
+  private List<StagePass<?>> orderPasses() {
+    List<StagePass<?>> ordered = new ArrayList<>();
+    List<StagePass<?>> deferred = new ArrayList<>();
+    boolean defers =
+        passes.stream()
+            .anyMatch(
+                pass -> pass.hasWaitingTasks() && pass.getPriority() == StagePriority.CRITICAL);
+    for (StagePass<?> pass : passes) {
+      if (pass.hasWaitingTasks()) {
+        (defers && pass.getPriority() == StagePriority.DEFERRABLE ? deferred : ordered).add(pass);
+      }
+    }
+    ordered.addAll(deferred);
+    return ordered;
   }
 
   /** For a thread that was woken, like those of all other passes, and has changed nothing. */

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sizes and runs the shuffles of one job, several of which may run at once. Thread-safe. */
@@ -219,7 +220,17 @@ public final class Shuffler {
   /** Runs one pass over the tasks of {@code plan}; see {@link Stage#runTasks}. */
   public <R> void shuffleRows(
       ShufflePlan plan, Function<LoadedTask, R> process, Consumer<R> commit) {
+    shuffleRows(plan, () -> StagePriority.NORMAL, process, commit);
+  }
+
+  /** As the other overload. {@code priority} is read under a lock, and must not block. */
+  public <R> void shuffleRows(
+      ShufflePlan plan,
+      Supplier<StagePriority> priority,
+      Function<LoadedTask, R> process,
+      Consumer<R> commit) {
     try (Stage stage = openStage(plan)) {
+      stage.priority = priority;
       stage.runPass(process, commit, /* isLast= */ true);
     }
   }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ public final class Stage implements AutoCloseable {
   private final ShufflePlan plan;
   private final TaskSizing.Ranges ranges;
   private final @Nullable RecordLayout rowLayout;
+
+  /** Set before the first pass. */
+  Supplier<StagePriority> priority = () -> StagePriority.NORMAL;
 
   /** The share of the holders' memory that this stage was admitted with, until it is released. */
   private double admittedShare;

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,13 +178,7 @@ final class StagePass<R> {
         && failure == null
         && tasks.peekTask() != null
         && !hasCommitBacklog()) {
-      Reducer reducer =
-          chooser.chooseReducer(
-              tasks.cutNextTask(0).bytes(),
-              candidate ->
-                  candidate.hasFreeSlot(isUrgent())
-                      && attemptCounts.getOrDefault(candidate, 0) < MAX_TASKS_PER_REDUCER
-                      && !heldReducers.contains(candidate));
+      Reducer reducer = chooseReducer(tasks, heldReducers);
       if (reducer == null) {
         return;
       }
@@ -197,6 +192,22 @@ final class StagePass<R> {
     }
   }
 
+  /** Returns a worker with a free slot, and if possible with the memory for the next task. */
+  private @Nullable Reducer chooseReducer(TaskQueue tasks, Set<Reducer> heldReducers) {
+    double minBytes = tasks.cutNextTask(0).bytes();
+    Predicate<Reducer> isFree =
+        reducer ->
+            reducer.hasFreeSlot(isUrgent())
+                && attemptCounts.getOrDefault(reducer, 0) < MAX_TASKS_PER_REDUCER
+                && !heldReducers.contains(reducer);
+    Predicate<Reducer> hasMemory =
+        reducer -> reducer.canHold(tasks.cutNextTask(reducer.getMaxTaskBytes()).bytes());
+    Reducer first = chooser.chooseReducer(minBytes, isFree);
+    return first == null || hasMemory.test(first)
+        ? first
+        : Objects.requireNonNullElse(chooser.chooseReducer(minBytes, isFree.and(hasMemory)), first);
+  }
+
   /** Results wait in the driver's memory. The window of a slow start limits them by itself. */
   private boolean hasCommitBacklog() {
     return !stage.sizing.startsSlowly()
@@ -205,6 +216,14 @@ final class StagePass<R> {
 
   boolean isUrgent() {
     return stage.shuffler.isUrgent;
+  }
+
+  /** A large task is not deferred, since it would then end the job alone. */
+  StagePriority getPriority() {
+    StagePriority priority = isUrgent() ? StagePriority.NORMAL : stage.priority.get();
+    return priority == StagePriority.DEFERRABLE && queue != null && queue.isNextTaskLarge()
+        ? StagePriority.NORMAL
+        : priority;
   }
 
   boolean hasWaitingTasks() {

@@ -52,7 +52,7 @@ final class TaskQueue {
           joinsRanges
               ? cutTask(start, rangeBytes.length, limitBytes + missingBytes)
               : new Task(start, start + 1, rangeBytes[start]);
-      boolean isLarge = task.bytes > 1.5 * taskBytes;
+      boolean isLarge = isLarge(task);
       (isLarge ? largeTasks : smallTasks).add(task);
       missingBytes =
           Math.clamp(missingBytes + limitBytes - task.bytes, -limitBytes / 4, limitBytes / 4);
@@ -117,8 +117,17 @@ final class TaskQueue {
     return !waitingTasks.isEmpty();
   }
 
+  /** Returns whether the next task has a large group, and so may take much longer than others. */
+  boolean isNextTaskLarge() {
+    return !waitingTasks.isEmpty() && isLarge(waitingTasks.getFirst());
+  }
+
   boolean isFinished() {
     return waitingTasks.isEmpty() && startedCount == 0;
+  }
+
+  private boolean isLarge(Task task) {
+    return task.bytes > 1.5 * taskBytes;
   }
 
   private void removeStartedTask(Task task) {

@@ -66,7 +66,13 @@ public final class RegionScheduler {
   private static final class Pivot {
     final RegionTask root;
     final Deque<RegionTask> waitingTasks;
+
+    /** The running tasks whose cells have not been handed to {@link #waitingTasks}. */
     final List<TaskProgress> runningTasks = new ArrayList<>();
+
+    /** The other running tasks, which are half finished. */
+    final List<TaskProgress> endingTasks = new ArrayList<>();
+
     final Deque<RegionSplit> splits = new ArrayDeque<>();
     final AtomicLong finishedRowCount;
 
@@ -84,6 +90,7 @@ public final class RegionScheduler {
           root,
           List.copyOf(waitingTasks),
           List.copyOf(runningTasks),
+          List.copyOf(endingTasks),
           splits.stream().map(RegionSplit::getRemainder).toList(),
           finishedRowCount);
     }
@@ -97,11 +104,13 @@ public final class RegionScheduler {
       RegionTask root,
       List<RegionTask> waitingTasks,
       List<TaskProgress> runningTasks,
+      List<TaskProgress> endingTasks,
       List<OpenPivots.Split> splits,
       AtomicLong finishedRowCount) {
     OpenPivots.Pivot readRemainder() {
       List<RegionTask> tasks = new ArrayList<>(waitingTasks);
-      runningTasks.forEach(task -> tasks.addAll(task.listRemainder()));
+      runningTasks.forEach(task -> tasks.addAll(task.listRemainder(/* includesCells= */ true)));
+      endingTasks.forEach(task -> tasks.addAll(task.listRemainder(/* includesCells= */ false)));
       return new OpenPivots.Pivot(root, tasks, splits, finishedRowCount.get());
     }
   }
@@ -141,7 +150,7 @@ public final class RegionScheduler {
   /**
    * Searches pivots while the listener accepts them, and returns whether none is left.
    *
-   * @param pivotSlotCount the most tasks at once that are not within a cell
+   * @param pivotSlotCount the most tasks at once that are neither within a cell nor half finished
    * @param cellSlotCount the most of all tasks, if it is more
    */
   boolean searchPivots(int pivotSlotCount, int cellSlotCount) {
@@ -233,16 +242,28 @@ public final class RegionScheduler {
               finishedTaskCount.incrementAndGet();
               pivot.finishedRowCount.addAndGet(hasPivotRoute ? rowCount : 0);
               listener.reportProgress(root.getPlannedCount());
-            });
+            },
+            ending -> releaseCells(pivot, ending));
     pivot.runningTasks.add(progress);
     int pivotCount = reportedCount + pivots.size() + root.getPlannedCount();
     return new Assignment(pivot, progress, pivotCount);
   }
 
+  /** Lets the cells of {@code progress}, and a further pivot, start beside its remainder. */
+  private synchronized void releaseCells(Pivot pivot, TaskProgress progress) {
+    pivot.waitingTasks.addAll(progress.listCells());
+    pivot.endingTasks.add(progress);
+    pivot.runningTasks.remove(progress);
+    publishPivots();
+    notifyAll();
+  }
+
   private synchronized void finishAssignment(Assignment assignment, List<RegionSplit> splits) {
     Pivot pivot = assignment.pivot;
-    pivot.runningTasks.remove(assignment.progress);
-    pivot.waitingTasks.addAll(assignment.progress.listCells());
+    if (pivot.runningTasks.remove(assignment.progress)) {
+      pivot.waitingTasks.addAll(assignment.progress.listCells());
+    }
+    pivot.endingTasks.remove(assignment.progress);
     pivot.splits.addAll(splits);
     finishedTaskCount.incrementAndGet();
     publishPivots();

@@ -36,7 +36,7 @@ public final class RegionSearch {
   /** A cell has few tasks, so a large cluster needs more cells than pivots at once. */
   private static final int WORKERS_PER_CELL = 2;
 
-  private static final int MAX_CELL_SLOT_COUNT = 32;
+  private static final int MAX_CELL_SLOT_COUNT = 64;
 
   private final ClusterSession session;
   private final SearchState state;
@@ -99,7 +99,7 @@ public final class RegionSearch {
 
   /** Searches {@code task}, and returns the cells or branches that it leaves. */
   private List<RegionTask> advanceTask(RegionTask task, int pivotCount, double maxGroupRowCount) {
-    TaskProgress progress = new TaskProgress(task, _ -> {});
+    TaskProgress progress = new TaskProgress(task, _ -> {}, _ -> {});
     double rowLimit = Math.min(maxGroupRowCount, wide.computeRowLimit(task.route(), pivotCount));
     List<RegionSplit> splits = searchWithinLimit(progress, rowLimit);
     List<RegionTask> tasks = new ArrayList<>(progress.listCells());

@@ -14,6 +14,7 @@ import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.shuffle.driver.SkewPolicy;
+import dev.keymine.engine.shuffle.driver.StagePriority;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +170,7 @@ final class RegionTaskShuffler {
     // In advance, so that a pass at its work limit starts no further pivot meanwhile.
     double rowCount = Arrays.stream(bucketBytes).sum() / layout.getPlannedBytes();
     state.addWork((long) (RegionSearch.WORK_PER_SHUFFLED_ROW * rowCount));
-    shuffleRows(light, plan, progress.trackBuckets(light, cells, plan));
+    shuffleRows(light, plan, progress::getPriority, progress.trackBuckets(light, cells, plan));
   }
 
   /**
@@ -199,6 +201,7 @@ final class RegionTaskShuffler {
             ShufflePlan.Scheduling.UNIFORM,
             design,
             () -> null),
+        () -> StagePriority.CRITICAL,
         rows -> state.addWork(RegionSearch.WORK_PER_SHUFFLED_ROW * rows.getRecordCount(0)));
   }
 
@@ -275,7 +278,7 @@ final class RegionTaskShuffler {
             session.tag, request, rows.scope().selectSplits(request.shardIndexes()));
   }
 
-  private void shuffleRows(RegionTask task, ShufflePlan plan, Consumer<LoadedTask> finishTask) {
+  private void shuffleRows(RegionTask task, ShufflePlan plan, Supplier<StagePriority> priority, Consumer<LoadedTask> finishTask) {
     session.statistics.addCount("wide_shuffles", 1);
     StreamPlan stream = plan.streams().getFirst();
     RegionRounds.Input input =
@@ -291,6 +294,7 @@ final class RegionTaskShuffler {
     try (RegionRounds rounds = new RegionRounds(session, state, collector, task, input)) {
       shuffler.shuffleRows(
           plan.withPartialLayouts(chooser::chooseLayout),
+          priority,
           rows -> {
             rounds.searchRows(rows, reply -> chooser.recordRound(rows, reply));
             return new SearchedTask(rows, collector.markReports());
