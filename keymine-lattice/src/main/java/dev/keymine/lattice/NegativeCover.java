@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The newest sets are in a list, which is compacted each time that it has doubled. When it is
  * full, they move to packed <em>runs</em>, which the owner compacts through {@link #replaceRuns}.
- * From then on, the list only collects the next runs.
- * Thread-safe; a reader never waits for a writer.
+ * From then on, the list only collects the next runs. Thread-safe; a reader never waits for a
+ * writer.
  */
 public final class NegativeCover {
   private static final int MIN_COMPACTION_SIZE = 64;

@@ -16,8 +16,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Hands the tasks of a job's concurrent stages to its workers, the urgent and then the oldest stage
- * first (see also {@link StagePriority}), and limits the stages whose outputs the holders keep. Its lock also guards each {@link
- * Reducer} and {@link StagePass}.
+ * first (see also {@link StagePriority}), and limits the stages whose outputs the holders keep. Its
+ * lock also guards each {@link Reducer} and {@link StagePass}.
  */
 final class ReducerPool {
   /** Even if they do not fit the memory, one stage is packed while another one is read. */
@@ -95,7 +95,6 @@ final class ReducerPool {
 
   synchronized void addPass(StagePass<?> pass) {
     passes.add(pass);
-    passes.sort(Comparator.comparing(other -> !other.isUrgent()));
   }
 
   synchronized void removePass(StagePass<?> pass) {
@@ -134,17 +133,20 @@ final class ReducerPool {
   @GuardedBy("this")
   private List<StagePass<?>> orderPasses() {
     List<StagePass<?>> ordered = new ArrayList<>();
-    List<StagePass<?>> deferred = new ArrayList<>();
-    boolean defers =
-        passes.stream()
-            .anyMatch(
-                pass -> pass.hasWaitingTasks() && pass.getPriority() == StagePriority.CRITICAL);
+    Map<StagePass<?>, StagePriority> priorities = new HashMap<>();
     for (StagePass<?> pass : passes) {
       if (pass.hasWaitingTasks()) {
-        (defers && pass.getPriority() == StagePriority.DEFERRABLE ? deferred : ordered).add(pass);
+        ordered.add(pass);
+        priorities.put(pass, pass.getPriority());
       }
     }
-    ordered.addAll(deferred);
+    boolean defers =
+        priorities.containsValue(StagePriority.CRITICAL)
+            || priorities.containsValue(StagePriority.PREPARATORY);
+    ordered.sort(
+        Comparator.<StagePass<?>, Boolean>comparing(pass -> !pass.isUrgent())
+            .thenComparing(pass -> priorities.get(pass) != StagePriority.CRITICAL)
+            .thenComparing(pass -> defers && priorities.get(pass) == StagePriority.DEFERRABLE));
     return ordered;
   }
 

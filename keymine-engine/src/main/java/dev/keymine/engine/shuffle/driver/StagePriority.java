@@ -2,11 +2,14 @@ package dev.keymine.engine.shuffle.driver;
 
 /** Modifies the order in which stages get workers, which is otherwise that of their start. */
 public enum StagePriority {
-  /** Further stages wait for this one, so it is on the job's critical path. */
+  /** A step of a chain of small stages, which takes long unless each gets workers at once. */
   CRITICAL,
+
+  /** Critical stages follow this one. It keeps its position. */
+  PREPARATORY,
 
   NORMAL,
 
-  /** While a critical stage has waiting tasks, this one gets only the workers that are left. */
+  /** It comes last while a critical or preparatory stage has waiting tasks. */
   DEFERRABLE
 }

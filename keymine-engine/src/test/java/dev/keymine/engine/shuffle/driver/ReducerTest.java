@@ -27,6 +27,22 @@ class ReducerTest {
   }
 
   @Test
+  void takesALargeTaskBesideSmallOnesOnly() {
+    double largeBytes = 1.5 * reducer.getCapacityBytes();
+    double smallBytes = reducer.getCapacityBytes() / 10;
+    reducer.addTask(smallBytes);
+    reducer.addTask(smallBytes);
+    assertThat(reducer.canHold(largeBytes)).as("beside two small tasks").isTrue();
+
+    reducer.addTask(smallBytes);
+    assertThat(reducer.canHold(largeBytes)).as("beside three small tasks").isFalse();
+
+    IntStream.range(0, 3).forEach(_ -> reducer.removeTask(smallBytes));
+    reducer.addTask(largeBytes);
+    assertThat(reducer.canHold(smallBytes)).as("beside a large task").isFalse();
+  }
+
+  @Test
   void backsOffForAsLongAsARepeatedFailureHasTaken() {
     reducer.recordFailure(ErrorCode.UNAVAILABLE, 0, 5 * SECOND);
     assertThat(reducer.isBackingOff(6 * SECOND)).isFalse();

@@ -278,7 +278,11 @@ final class RegionTaskShuffler {
             session.tag, request, rows.scope().selectSplits(request.shardIndexes()));
   }
 
-  private void shuffleRows(RegionTask task, ShufflePlan plan, Supplier<StagePriority> priority, Consumer<LoadedTask> finishTask) {
+  private void shuffleRows(
+      RegionTask task,
+      ShufflePlan plan,
+      Supplier<StagePriority> priority,
+      Consumer<LoadedTask> finishTask) {
     session.statistics.addCount("wide_shuffles", 1);
     StreamPlan stream = plan.streams().getFirst();
     RegionRounds.Input input =

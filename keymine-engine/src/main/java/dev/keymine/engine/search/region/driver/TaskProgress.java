@@ -57,7 +57,7 @@ final class TaskProgress {
     if (isHalfFinished) {
       return StagePriority.DEFERRABLE;
     }
-    return cells.isEmpty() ? StagePriority.NORMAL : StagePriority.CRITICAL;
+    return cells.isEmpty() ? StagePriority.NORMAL : StagePriority.PREPARATORY;
   }
 
   /** Until the task has ended, its remainder must still have {@code leftCells}. */
