@@ -24,6 +24,9 @@ public final class BlockCodec {
 
   private static final int MAX_NUMBER_BYTES = 10;
 
+  /** A smaller block does not repay a code for each section, nor a small job its compilation. */
+  private static final int MIN_SECTIONED_ITEM_COUNT = 1 << 12;
+
   private final byte[] bytes;
   private int position;
 
@@ -33,24 +36,36 @@ public final class BlockCodec {
 
   static byte[] encodeBlock(ItemBlock block) {
     int maxBytes = (2 * MAX_NUMBER_BYTES + Short.BYTES) * block.size() * block.wordCount();
-    BlockCodec content = new BlockCodec(new byte[maxBytes]);
+    BlockCodec content = new BlockCodec(new byte[maxBytes + DeflateWriter.PADDING_BYTES]);
+    int[] sectionEnds = new int[3 * block.wordCount()];
     for (int w = 0; w < block.wordCount(); w++) {
       content.writeDifferences(block.lhs()[w], block.size());
+      sectionEnds[3 * w] = content.position;
+      sectionEnds[3 * w + 1] = content.position + Short.BYTES * block.size();
       content.writeWithDictionary(block.rhs()[w]);
+      sectionEnds[3 * w + 2] = content.position;
     }
     BlockCodec length = new BlockCodec(new byte[MAX_NUMBER_BYTES]);
     length.writeDifferences(new long[] {content.position}, 1);
     ByteArrayOutputStream stored = new ByteArrayOutputStream();
     stored.write(length.bytes, 0, length.position);
-    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true)) {
-      deflater.setInput(content.bytes, 0, content.position);
-      deflater.finish();
-      byte[] buffer = new byte[content.position + MAX_NUMBER_BYTES];
-      while (!deflater.finished()) {
-        stored.write(buffer, 0, deflater.deflate(buffer));
-      }
+    if (block.size() >= MIN_SECTIONED_ITEM_COUNT) {
+      stored.writeBytes(DeflateWriter.compressSections(content.bytes, sectionEnds));
+    } else {
+      content.compressWithZlib(stored);
     }
     return stored.toByteArray();
+  }
+
+  private void compressWithZlib(ByteArrayOutputStream output) {
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true)) {
+      deflater.setInput(bytes, 0, position);
+      deflater.finish();
+      byte[] buffer = new byte[position + MAX_NUMBER_BYTES];
+      while (!deflater.finished()) {
+        output.write(buffer, 0, deflater.deflate(buffer));
+      }
+    }
   }
 
   public static ItemBlock decodeBlock(byte[] stored, BlockHeader header)

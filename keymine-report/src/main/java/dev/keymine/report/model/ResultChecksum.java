@@ -115,16 +115,16 @@ public final class ResultChecksum {
     for (int i = start; i < end; i++) {
       int lhs = (int) lhsWords[i];
       long product =
-          multiply(
-              multiply(products[lhs & 0xFF], products[TABLE_SIZE + (lhs >>> 8 & 0xFF)]),
+          multiplyPartly(
+              multiplyPartly(products[lhs & 0xFF], products[TABLE_SIZE + (lhs >>> 8 & 0xFF)]),
               products[2 * TABLE_SIZE + (lhs >>> 16 & 0xFF)]);
       // Eight residues fit an unsigned word.
       long rhsSum =
           sumFourBytes(sums, offset, (int) rhsWords[i])
               + sumFourBytes(sums, offset + 4 * TABLE_SIZE, (int) (rhsWords[i] >>> Integer.SIZE));
-      total = add(total, multiply(product, add(rhsSum & MODULUS, rhsSum >>> 61)));
+      total = reducePartly(total + multiplyPartly(product, reducePartly(rhsSum)));
     }
-    return total;
+    return add(total, 0);
   }
 
   private static long sumFourBytes(long[] sums, int offset, int bytes) {
@@ -166,7 +166,19 @@ public final class ResultChecksum {
   }
 
   private static long multiply(long left, long right) {
+    return add(multiplyPartly(left, right), 0);
+  }
+
+  /**
+   * Returns an unsigned number that is congruent to the product, and below 2^61 + product / 2^61.
+   */
+  private static long multiplyPartly(long left, long right) {
     long low = left * right;
-    return add(low & MODULUS, Math.multiplyHigh(left, right) << 3 | low >>> 61);
+    return (low & MODULUS) + (Math.multiplyHigh(left, right) << 3 | low >>> 61);
+  }
+
+  /** Returns a number below 2^61 + 8 that is congruent to the unsigned {@code value}. */
+  private static long reducePartly(long value) {
+    return (value & MODULUS) + (value >>> 61);
   }
 }

@@ -1,15 +1,11 @@
 package dev.keymine.engine.encoding.dictionary;
 
+import dev.keymine.common.PrefixCodes;
 import dev.keymine.engine.encoding.values.LookupBuffers;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,23 +32,14 @@ public final class HuffmanCode {
   private static final double MAX_SIZE_RATIO = 0.85;
 
   /** By byte: its code, with the first bit lowest, above one byte that has the code's length. */
-  private final int[] entries = new int[SYMBOL_COUNT];
+  private final int[] entries;
 
   private final boolean identity;
-
-  private record Subtree(long weight, BitSet symbols) {}
 
   /** Creates the canonical code with {@code codeLengths}, or the identity if there are none. */
   public HuffmanCode(byte[] codeLengths) {
     identity = codeLengths.length == 0;
-    int code = 0;
-    for (int length = 1; length <= MAX_CODE_BITS; length++, code <<= 1) {
-      for (int symbol = 0; symbol < codeLengths.length; symbol++) {
-        if (codeLengths[symbol] == length) {
-          entries[symbol] = Integer.reverse(code++) >>> -length << Byte.SIZE | length;
-        }
-      }
-    }
+    entries = PrefixCodes.createEntries(codeLengths);
   }
 
   /**
@@ -64,12 +51,9 @@ public final class HuffmanCode {
     if (totalCount == 0) {
       return NO_CODE_LENGTHS;
     }
-    for (long minWeight = 1 + (totalCount >> MAX_CODE_BITS); ; minWeight *= 2) {
-      byte[] lengths = computeDepths(byteCounts, minWeight);
-      if (IntStream.range(0, SYMBOL_COUNT).allMatch(i -> lengths[i] <= MAX_CODE_BITS)) {
-        return computeSizeRatio(lengths, byteCounts) <= MAX_SIZE_RATIO ? lengths : NO_CODE_LENGTHS;
-      }
-    }
+    long[] weights = Arrays.stream(byteCounts).map(count -> Math.max(1, count)).toArray();
+    byte[] lengths = PrefixCodes.computeLengths(weights, MAX_CODE_BITS);
+    return computeSizeRatio(lengths, byteCounts) <= MAX_SIZE_RATIO ? lengths : NO_CODE_LENGTHS;
   }
 
   /** Returns the ratio of compressed to original bytes for values with {@code byteCounts}. */
@@ -82,24 +66,6 @@ public final class HuffmanCode {
       bitCount += (double) byteCounts[i] * codeLengths[i];
     }
     return bitCount / Byte.SIZE / Math.max(1, Arrays.stream(byteCounts).sum());
-  }
-
-  private static byte[] computeDepths(long[] byteCounts, long minWeight) {
-    Queue<Subtree> subtrees = new PriorityQueue<>(Comparator.comparingLong(Subtree::weight));
-    for (int symbol = 0; symbol < SYMBOL_COUNT; symbol++) {
-      BitSet symbols = new BitSet();
-      symbols.set(symbol);
-      subtrees.add(new Subtree(Math.max(minWeight, byteCounts[symbol]), symbols));
-    }
-    byte[] depths = new byte[SYMBOL_COUNT];
-    while (subtrees.size() > 1) {
-      Subtree left = subtrees.remove();
-      Subtree right = subtrees.remove();
-      left.symbols.or(right.symbols);
-      left.symbols.stream().forEach(symbol -> depths[symbol]++);
-      subtrees.add(new Subtree(left.weight + right.weight, left.symbols));
-    }
-    return depths;
   }
 
   /**
