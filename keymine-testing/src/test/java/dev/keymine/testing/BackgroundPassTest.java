@@ -33,35 +33,23 @@ import org.junit.jupiter.api.io.TempDir;
  * it. {@link FaultPropertyTest} has the passes under faults.
  */
 @ChecksThreadLeaks
-class BackgroundPassTest {
+class BackgroundPassTest extends SnapshotTestBase {
   private static final int COLUMN_COUNT = 14;
   private static final Duration TIMEOUT = Duration.ofHours(1);
 
   /** The counter {@code bands} while the first main pass and its background pass run. */
   private static final int OVERLAPPING_PASS_COUNT = 2;
 
-  @TempDir Path directory;
 
-  private final RandomTable table = createTable();
   private final SearchConfig.Builder config =
       SearchConfig.builder()
           .setSampleRowCount(64)
           .setShortJobWorkPerThread(0)
           .setMaxWaveBytes(2048)
           .setShuffleMode(SearchConfig.ShuffleMode.WIDE);
-  private FaultyCluster cluster;
-  private Snapshot snapshot;
 
-  @BeforeEach
-  void startCluster() throws IOException {
-    cluster = new FaultyCluster(directory, 3, FaultyCluster.Resources.DEFAULT);
-    cluster.writeShards(table, 1);
-    snapshot = cluster.createSnapshot("snapshot");
-  }
-
-  @AfterEach
-  void stopCluster() {
-    cluster.close();
+  BackgroundPassTest() {
+    super(createTable());
   }
 
   @Test

@@ -32,8 +32,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BackgroundRulesTest {
   @TempDir Path root;
 
-  private final List<ProfileResult> interimResults = new CopyOnWriteArrayList<>();
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void addsLateRulesToTheInterimResults(boolean overlapsBoundedPass) throws IOException {
@@ -41,10 +39,10 @@ class BackgroundRulesTest {
     try (FaultyCluster cluster = new FaultyCluster(root, 2, Resources.DEFAULT)) {
       cluster.writeShards(table, 1);
       PivotBlocker blocker =
-          new PivotBlocker(cluster, () -> interimResults.getLast().checkedLevel() >= 4);
+          new PivotBlocker(cluster, () -> cluster.getInterimLevel() >= 4);
       cluster.network.setInterceptor(message -> {
         if (message.request() instanceof SampleGroups) {
-          FaultyCluster.waitUntil("level 1 is reported", () -> !interimResults.isEmpty());
+          FaultyCluster.waitUntil("level 1 is reported", () -> cluster.getInterimLevel() >= 1);
           Futures.sleep(Duration.ofSeconds(2));
         }
         return overlapsBoundedPass
@@ -57,7 +55,8 @@ class BackgroundRulesTest {
               .setShortJobWorkPerThread(1)
               .setOverlapsBoundedPass(overlapsBoundedPass)
               .build();
-      ProfileResult result = runJob(cluster, config);
+      ProfileResult result = cluster.runJob(DRIVER_ID, FaultyCluster.createTag("job", 1), cluster.createSnapshot("table"), JobOptions.DEFAULT, config).result();
+      List<ProfileResult> interimResults = cluster.takeInterimOutcomes().stream().map(JobOutcome::result).toList();
 
       assertThat(EngineScenario.listItems(result))
           .isEqualTo(NearMissTable.listExpectedItems(table));
@@ -69,34 +68,5 @@ class BackgroundRulesTest {
       assertThat(interimResults).map(ProfileResult::checkedLevel).contains(4);
       assertThat(cluster.getCounter("background_passes")).isEqualTo(overlapsBoundedPass ? 1 : 0);
     }
-  }
-
-  private ProfileResult runJob(FaultyCluster cluster, SearchConfig config) {
-    JobListener listener =
-        new JobListener() {
-          @Override
-          public List<WorkerCapacity> listLiveWorkers() {
-            return cluster.createListener().listLiveWorkers();
-          }
-
-          @Override
-          public void reportProgress(JobProgress progress) {
-            cluster.createListener().reportProgress(progress);
-          }
-
-          @Override
-          public void reportInterimResult(JobOutcome outcome) {
-            interimResults.add(outcome.result());
-          }
-        };
-    JobSpecification specification =
-        new JobSpecification(
-            FaultyCluster.createTag("job", 1),
-            cluster.createSnapshot("table"),
-            JobOptions.DEFAULT,
-            0,
-            Resources.DEFAULT.driverMemoryBytes());
-    return DiscoveryJob.runJob(cluster.getContext(DRIVER_ID), specification, listener, config)
-        .result();
   }
 }

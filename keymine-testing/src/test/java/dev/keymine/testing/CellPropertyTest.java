@@ -123,15 +123,7 @@ class CellPropertyTest {
     ChangingTable table =
         new ChangingTable(random, directory, WORKER_COUNT, createTable(random, rowCount));
     JobOptions options =
-        new JobOptions(
-            chooseElement(random, -1, -1, -1, 3, 4),
-            0,
-            List.of(),
-            List.of(),
-            random.nextInt(8) == 0,
-            random.nextInt(4) == 0,
-            JobOptions.Priority.NORMAL,
-            WORKER_COUNT);
+        EngineScenario.drawOptions(random, WORKER_COUNT);
     Set<String> counterNames = new HashSet<>();
     try (FaultyCluster cluster =
         new FaultyCluster(

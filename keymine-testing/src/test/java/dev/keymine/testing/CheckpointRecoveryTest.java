@@ -70,7 +70,7 @@ class CheckpointRecoveryTest {
           .build();
 
   @TempDir Path directory;
-  private final RandomTable table = createTable();
+  private final RandomTable table = RandomTable.createUniform(new SplittableRandom(1), 12, 150, 6);
   private FaultyCluster cluster;
   private Snapshot snapshot;
 
@@ -388,14 +388,5 @@ class CheckpointRecoveryTest {
     return entry instanceof CheckpointEntry.Finished finished
         && finished.openPivots().pivots().stream()
             .anyMatch(pivot -> !pivot.isFinished() && pivot.finishedRowCount() > 0);
-  }
-
-  private static RandomTable createTable() {
-    SplittableRandom random = new SplittableRandom(1);
-    return new RandomTable(
-        12,
-        Stream.generate(() -> random.ints(12, 0, 6).mapToObj(String::valueOf).toList())
-            .limit(150)
-            .toList());
   }
 }

@@ -2,6 +2,7 @@ package dev.keymine.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.driver.SearchConfig.ShuffleMode;
@@ -131,6 +132,18 @@ record EngineScenario(
         .setShuffleMode(mode)
         .setMaxUnpackedSetCount(1024)
         .build();
+  }
+
+  static JobOptions drawOptions(SplittableRandom random, int reducerCount) {
+    return new JobOptions(
+        chooseElement(random, -1, -1, -1, 3, 4),
+        0,
+        List.of(),
+        List.of(),
+        random.nextInt(8) == 0,
+        random.nextInt(4) == 0,
+        JobOptions.Priority.NORMAL,
+        reducerCount);
   }
 
   @SafeVarargs

@@ -301,6 +301,11 @@ final class FaultyCluster implements AutoCloseable {
     };
   }
 
+  /** Returns the highest level of the interim results that are not taken yet, or -1. */
+  int getInterimLevel() {
+    return interimOutcomes.stream().mapToInt(outcome -> outcome.result().checkedLevel()).max().orElse(-1);
+  }
+
   /** Returns the interim results since the last call. */
   List<JobOutcome> takeInterimOutcomes() {
     List<JobOutcome> outcomes = new ArrayList<>();

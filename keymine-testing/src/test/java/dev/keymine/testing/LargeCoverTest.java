@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A cover that is packed, compacted by workers, and checkpointed run by run. */
 @Timeout(120)
-class LargeCoverTest {
+class LargeCoverTest extends SnapshotTestBase {
   private static final SearchConfig CONFIG =
       SearchConfig.builder()
           .setSampleRowCount(16)
@@ -41,21 +41,9 @@ class LargeCoverTest {
           .setMaxUnpackedSetCount(16)
           .build();
 
-  @TempDir Path directory;
-  private final RandomTable table = createTable();
-  private FaultyCluster cluster;
-  private Snapshot snapshot;
 
-  @BeforeEach
-  void startCluster() throws IOException {
-    cluster = new FaultyCluster(directory, 3, FaultyCluster.Resources.DEFAULT);
-    cluster.writeShards(table, 1);
-    snapshot = cluster.createSnapshot("snapshot");
-  }
-
-  @AfterEach
-  void stopCluster() {
-    cluster.close();
+  LargeCoverTest() {
+    super(RandomTable.createUniform(new SplittableRandom(1), 12, 150, 6));
   }
 
   @Test
@@ -99,14 +87,5 @@ class LargeCoverTest {
     JobOutcome outcome = cluster.runJob(DRIVER_ID, createTag("job", 1), snapshot, 0, CONFIG);
     NextNightPropertyTest.assertMatchesReference(outcome, table, JobOptions.DEFAULT, "job");
     return outcome.statistics().counters();
-  }
-
-  private static RandomTable createTable() {
-    SplittableRandom random = new SplittableRandom(1);
-    return new RandomTable(
-        12,
-        Stream.generate(() -> random.ints(12, 0, 6).mapToObj(String::valueOf).toList())
-            .limit(150)
-            .toList());
   }
 }

@@ -39,11 +39,10 @@ class NextNightBandTest {
   @TempDir Path root;
 
   /** Profiles a table on successive nights, and compares each result with the reference. */
-  private static final class NightRunner implements JobListener, AutoCloseable {
+  private static final class NightRunner implements AutoCloseable {
     final ChangingTable table;
     private final FaultyCluster cluster;
     private final List<String> snapshotIds = new ArrayList<>();
-    private final List<JobOutcome> interimOutcomes = new CopyOnWriteArrayList<>();
 
     NightRunner(SplittableRandom random, Path directory, RandomTable source) throws IOException {
       table = new ChangingTable(random, directory, WORKER_COUNT, source);
@@ -53,7 +52,6 @@ class NextNightBandTest {
     /** Returns the level of the job's last interim result. */
     int runJob(SearchConfig config, long memoryBytes) throws IOException {
       String id = "night-" + snapshotIds.size();
-      interimOutcomes.clear();
       JobSpecification specification =
           new JobSpecification(
               FaultyCluster.createTag(id, 1),
@@ -64,7 +62,8 @@ class NextNightBandTest {
               List.copyOf(snapshotIds),
               true);
       JobOutcome outcome =
-          DiscoveryJob.runJob(cluster.getContext(DRIVER_ID), specification, this, config);
+          DiscoveryJob.runJob(cluster.getContext(DRIVER_ID), specification, cluster.createListener(), config);
+      List<JobOutcome> interimOutcomes = cluster.takeInterimOutcomes();
       snapshotIds.addFirst(id);
       NextNightPropertyTest.assertMatchesReference(outcome, table.getTable(), OPTIONS, id);
       List<String> items = EngineScenario.listItems(outcome.result());
@@ -76,19 +75,6 @@ class NextNightBandTest {
                 items.stream().filter(line -> Item.parse(line).lhs().size() <= level).toList());
       }
       return interimOutcomes.getLast().result().checkedLevel();
-    }
-
-    @Override
-    public List<WorkerCapacity> listLiveWorkers() {
-      return cluster.createListener().listLiveWorkers();
-    }
-
-    @Override
-    public void reportProgress(JobProgress progress) {}
-
-    @Override
-    public void reportInterimResult(JobOutcome outcome) {
-      interimOutcomes.add(outcome);
     }
 
     @Override

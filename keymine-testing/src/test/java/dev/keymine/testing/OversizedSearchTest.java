@@ -188,11 +188,7 @@ class OversizedSearchTest {
     String expectedReason = maxLhs < 0 ? "result_too_large" : "max_lhs";
     SplittableRandom random = new SplittableRandom(1);
     RandomTable table =
-        new RandomTable(
-            21,
-            Stream.generate(() -> random.ints(21, 0, 3).mapToObj(Integer::toString).toList())
-                .limit(40)
-                .toList());
+        RandomTable.createUniform(random, 21, 40, 3);
     startCluster(table, SMALL_DRIVER);
     CheckpointRecorder recorder = CheckpointRecorder.startRecording(cluster, "first");
     JobOutcome expected =

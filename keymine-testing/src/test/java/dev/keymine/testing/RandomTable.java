@@ -98,6 +98,17 @@ public record RandomTable(int columnCount, List<List<String>> rows) {
         rows[0].length(), Stream.of(rows).map(row -> List.of(row.split(""))).toList());
   }
 
+  /** Returns independent columns, each with {@code valueCount} equally frequent values. */
+  public static RandomTable createUniform(
+      SplittableRandom random, int columnCount, int rowCount, int valueCount) {
+    return new RandomTable(
+        columnCount,
+        Stream.generate(
+                () -> random.ints(columnCount, 0, valueCount).mapToObj(Integer::toString).toList())
+            .limit(rowCount)
+            .toList());
+  }
+
   public static RandomTable create(SplittableRandom random, int columnCount, int rowCount) {
     List<int[]> idColumns = new ArrayList<>();
     while (idColumns.size() < columnCount) {

@@ -2,6 +2,7 @@ package dev.keymine.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
 import dev.keymine.engine.driver.SearchConfig;
@@ -79,22 +80,6 @@ class RankingMemoryTest {
   /** Returns the interim results, of which the first has level 1, and then the complete one. */
   private static List<ProfileResult> runJob(
       FaultyCluster cluster, Snapshot snapshot, boolean nullsDistinct, long memoryBytes) {
-    List<ProfileResult> results = new ArrayList<>();
-    JobListener listener =
-        new JobListener() {
-          @Override
-          public List<WorkerCapacity> listLiveWorkers() {
-            return cluster.createListener().listLiveWorkers();
-          }
-
-          @Override
-          public void reportProgress(JobProgress progress) {}
-
-          @Override
-          public void reportInterimResult(JobOutcome outcome) {
-            results.add(outcome.result());
-          }
-        };
     JobOptions options =
         new JobOptions(
             -1,
@@ -114,12 +99,12 @@ class RankingMemoryTest {
                 options,
                 0,
                 memoryBytes),
-            listener,
+            cluster.createListener(),
             SearchConfig.DEFAULT);
     assertThat(outcome.partialReason()).isNull();
-    assertThat(results).as("interim results").isNotEmpty();
-    results.add(outcome.result());
-    return results;
+    List<JobOutcome> interimOutcomes = cluster.takeInterimOutcomes();
+    assertThat(interimOutcomes).isNotEmpty();
+    return Stream.concat(interimOutcomes.stream(), Stream.of(outcome)).map(JobOutcome::result).toList();
   }
 
   private static String formatResult(ProfileResult result, ResultFormat format) throws IOException {

@@ -54,15 +54,7 @@ class RegionResumptionPropertyTest {
             : createSkewedTable(random, columnCount, rowCount);
     SearchConfig config = drawConfig(random);
     JobOptions options =
-        new JobOptions(
-            chooseElement(random, -1, -1, -1, 3, 4),
-            0,
-            List.of(),
-            List.of(),
-            random.nextInt(8) == 0,
-            random.nextInt(4) == 0,
-            JobOptions.Priority.NORMAL,
-            WORKER_COUNT);
+        EngineScenario.drawOptions(random, WORKER_COUNT);
     try (FaultyCluster cluster =
         new FaultyCluster(directory, WORKER_COUNT, FaultyCluster.Resources.DEFAULT)) {
       cluster.writeShards(table, 1);

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A cover that exceeds the driver's memory, and is enumerated without an index. */
 @Timeout(300)
-class SpilledCoverTest {
+class SpilledCoverTest extends SnapshotTestBase {
   private static final int COLUMN_COUNT = 22;
   private static final long DRIVER_MEMORY_BYTES = 120_000;
   private static final SearchConfig CONFIG =
@@ -39,34 +39,19 @@ class SpilledCoverTest {
           .setMaxRegionItemCount(20_000)
           .build();
 
-  @TempDir Path directory;
-  private FaultyCluster cluster;
-  private Snapshot snapshot;
   private List<String> expectedItems;
 
+  SpilledCoverTest() {
+    super(RandomTable.createUniform(new SplittableRandom(1), COLUMN_COUNT, 4000, 4));
+  }
+
   @BeforeEach
-  void startCluster() throws IOException {
-    SplittableRandom random = new SplittableRandom(1);
-    cluster = new FaultyCluster(directory, 3, FaultyCluster.Resources.DEFAULT);
-    cluster.writeShards(
-        new RandomTable(
-            COLUMN_COUNT,
-            Stream.generate(
-                    () -> random.ints(COLUMN_COUNT, 0, 4).mapToObj(String::valueOf).toList())
-                .limit(4000)
-                .toList()),
-        1);
-    snapshot = cluster.createSnapshot("snapshot");
+  void listExpectedItems() throws IOException {
     expectedItems =
         EngineScenario.listItems(
             cluster
                 .runJob(DRIVER_ID, createTag("resident", 1), snapshot, 0, SearchConfig.DEFAULT)
                 .result());
-  }
-
-  @AfterEach
-  void stopCluster() {
-    cluster.close();
   }
 
   @Test
