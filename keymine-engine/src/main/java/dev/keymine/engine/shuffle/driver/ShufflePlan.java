@@ -98,18 +98,4 @@ public record ShufflePlan(
     }
     return totalBytes;
   }
-
-  public ShufflePlan selectBuckets(IntPredicate filter) {
-    double[] selectedBytes = new double[bucketBytes.length];
-    Arrays.setAll(selectedBytes, bucket -> filter.test(bucket) ? bucketBytes[bucket] : 0);
-    return new ShufflePlan(
-        streams,
-        selectedBytes,
-        reducerCount,
-        wrapRequest,
-        locateSplits,
-        scheduling,
-        design,
-        choosePartialLayout);
-  }
 }

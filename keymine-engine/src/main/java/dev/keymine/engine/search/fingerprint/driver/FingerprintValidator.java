@@ -143,25 +143,6 @@ public final class FingerprintValidator {
         /* countsExactly= */ true);
   }
 
-  /** Checks what is open of {@code item}, and returns whether all that is then unrefuted holds. */
-  public boolean decideItem(Item item) {
-    while (true) {
-      List<Item> open =
-          state.removeImplied(
-              List.of(
-                  new Item(
-                      item.lhs(), state.cover.findUnrefuted(item.lhs()).intersect(item.rhs()))));
-      if (open.isEmpty()) {
-        return true;
-      }
-      List<Check> checks = Objects.requireNonNull(planChecks(open, Double.POSITIVE_INFINITY));
-      // Several checks would use other threads, which block if the caller holds the state's lock.
-      if (!runChecks(checks.stream().limit(1).toList())) {
-        return false;
-      }
-    }
-  }
-
   /** Adds the new values to the baseline's counts, and returns the checks that are left. */
   private List<Check> countNewValues(List<Check> checks, PairScope scope) {
     List<Optional<Long>> counts =
