@@ -23,8 +23,15 @@ record ReleaseFixture(Path directory) {
     for (String workerId : List.of("worker-0", "worker-1")) {
       Path workerState = directory.resolve("state").resolve(workerId);
       if (Files.exists(workerState)) {
-        copyTree(workerState.resolve("cache"), state.resolve(workerId));
-        copyTree(workerState.resolve("cache-uploads"), state.resolve(workerId + "-uploads"));
+        try (Stream<Path> entries = Files.list(workerState)) {
+          // The cache directory of a TestCluster's worker is named by its id, as are its siblings.
+          for (Path entry : entries.toList()) {
+            String name = entry.getFileName().toString();
+            if (name.startsWith("cache")) {
+              copyTree(entry, state.resolve(name.replaceFirst("cache", workerId)));
+            }
+          }
+        }
       }
     }
     copyTree(directory.resolve("data"), workDirectory.resolve("data"));
