@@ -12,3 +12,6 @@ Release 0.4.0 also refuses requests that had wrong answers, so the code cannot k
 
 **Fix.** The page now says what holds: operations and fields stay, a changed default or a new refusal is among the upgrade steps, and counter names may change. This is less than the sentence
 seemed to promise. The OpenAPI description has lost no operation or field since 0.3.0. No code changed, so there is no test.
+
+**Since 0.5.0.** The promise had no test, and the real rules broke it: the summary lost `expected_violations`, with only an upgrade step. A comparison of every response of an upgraded cluster with its
+responses under 0.4.0 showed that. The field is back, as null, which 0.4.0 already allowed; its value came from sampled rates that a result no longer stores. `ApiStabilityTest` compares the description with that of 0.4.0.

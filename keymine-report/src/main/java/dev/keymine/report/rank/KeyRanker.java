@@ -149,6 +149,7 @@ public final class KeyRanker {
         Names.getNames(reader.getColumnNames(), keyColumns),
         Names.getNames(reader.getColumnNames(), nullable),
         Arrays.stream(keyColumns).mapToDouble(i -> columns.get(i).averageValueBytes()).sum(),
+        /* expectedViolations= */ null,
         !rules.isRealItem(keyColumns, RealRule.KEY));
   }
 }

@@ -78,12 +78,14 @@ public record Summary(
    *
    * @param nullableColumns those of its columns that contain a NULL
    * @param averageBytes the sum of its columns' mean value lengths
+   * @param expectedViolations null; the API keeps the fields of earlier releases
    * @param accidental whether chance explains that the key holds
    */
   public record Key(
       List<String> columns,
       List<String> nullableColumns,
       double averageBytes,
+      @Nullable Long expectedViolations,
       boolean accidental) {}
 
   /** A column that would be a key without {@code duplicateRowCount} rows, which is exact. */
@@ -101,6 +103,7 @@ public record Summary(
    * @param redundancy the row count minus {@code distinctCount}
    * @param exact false if {@code distinctCount} and {@code redundancy} are rough estimates, which
    *     only rank the group
+   * @param expectedViolations null; the API keeps the fields of earlier releases
    * @param accidental whether chance explains the dependencies of the group
    */
   public record DependencyGroup(
@@ -110,6 +113,7 @@ public record Summary(
       long distinctCount,
       long redundancy,
       boolean exact,
+      @Nullable Long expectedViolations,
       boolean accidental) {}
 
   /** Ranks a result. {@code top} limits the keys and the groups; 0 selects what fits a screen. */
@@ -174,6 +178,7 @@ public record Summary(
         statistics.distinctCount(),
         Math.max(0, reader.getHeader().rowCount() - statistics.distinctCount()),
         statistics.exact(),
+        /* expectedViolations= */ null,
         group.isAccidental());
   }
 

@@ -1517,6 +1517,7 @@ components:
         columns: {$ref: "#/components/schemas/Names"}
         nullable_columns: {$ref: "#/components/schemas/Names"}
         average_bytes: {type: number}
+        expected_violations: {type: [integer, "null"], format: int64, deprecated: true, description: Null since release 0.5.0; read accidental}
         accidental: {type: boolean}
     DependencyGroup:
       type: object
@@ -1529,6 +1530,7 @@ components:
         distinct_count: {type: integer, format: int64}
         redundancy: {type: integer, format: int64}
         exact: {type: boolean}
+        expected_violations: {type: [integer, "null"], format: int64, deprecated: true, description: Null since release 0.5.0; read accidental}
         accidental: {type: boolean}
     Change:
       type: object
