@@ -4,7 +4,7 @@ One file for each design decision: the problem, every option that was tried with
 describe the build that they name; [Performance](../docs/performance.md) has the current ones. Code that is marked
 *removed* was last present at commit c6bb435.
 
-Each file `bug-ID-*.md` records one bug: who found it, its cause, the fix with the attempts that failed, its test and its cost. The letter of an id is
+Each file `bug-ID-*.md` records one bug: who found it, its cause, the fix with the attempts that failed, its test and its cost. What it calls open or an expected failure was so when it was written; [Known issues](../docs/known-issues.md) has the current list. The letter of an id is
 its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another broken promise, C a contradiction between pages, and K one that the project's own records named.
 [cost-of-corrections](cost-of-corrections.md) times them together.
 [contradictions](contradictions.md) records each case in which the documents disagreed, and the small observations of testers.

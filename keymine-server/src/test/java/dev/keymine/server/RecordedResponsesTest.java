@@ -3,9 +3,9 @@ package dev.keymine.server;
 import static dev.keymine.server.ReleaseFixture.assertContains;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -15,7 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Repeats the requests of a fixture's {@code requests.json} on the files that its release wrote. */
+/**
+ * Repeats the requests of a fixture's {@code requests.json} on the files that its release wrote.
+ */
 class RecordedResponsesTest {
   private static final ReleaseFixture FIFTH_FORMAT = new ReleaseFixture("format-5");
 
@@ -49,7 +51,8 @@ class RecordedResponsesTest {
     api = FIFTH_FORMAT.startCoordinator(directory);
 
     assertRecordedResponses(readResponses(FIFTH_FORMAT));
-    for (Map.Entry<String, JsonNode> token : FIFTH_FORMAT.readResponse("tokens.json").properties()) {
+    for (Map.Entry<String, JsonNode> token :
+        FIFTH_FORMAT.readResponse("tokens.json").properties()) {
       assertThat(api.getJson("/user", token.getValue().asText()).get("name").asText())
           .isEqualTo(token.getKey());
     }

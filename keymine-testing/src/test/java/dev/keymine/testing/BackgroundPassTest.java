@@ -10,11 +10,9 @@ import dev.keymine.engine.search.level.protocol.CheckCandidates;
 import dev.keymine.engine.search.level.protocol.MinorityRowProtocol.FindMinorityRows;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.search.state.ResultTooLargeException;
-import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyNetwork.Message;
 import dev.keymine.testing.reference.ReferenceProfiler;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -23,10 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A bounded pass that cannot finish beside the pivots is repeated alone, and a new driver resumes
@@ -39,7 +34,6 @@ class BackgroundPassTest extends SnapshotTestBase {
 
   /** The counter {@code bands} while the first main pass and its background pass run. */
   private static final int OVERLAPPING_PASS_COUNT = 2;
-
 
   private final SearchConfig.Builder config =
       SearchConfig.builder()

@@ -4,15 +4,10 @@ import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.JobProgress;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.SearchConfig;
-import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.job.JobSpecification;
-import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.rule.protocol.SampleGroups;
-import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.testing.FaultyCluster.Resources;
 import java.io.IOException;
@@ -20,7 +15,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,8 +32,7 @@ class BackgroundRulesTest {
     RandomTable table = NearMissTable.create(new SplittableRandom(1), 17, "id-");
     try (FaultyCluster cluster = new FaultyCluster(root, 2, Resources.DEFAULT)) {
       cluster.writeShards(table, 1);
-      PivotBlocker blocker =
-          new PivotBlocker(cluster, () -> cluster.getInterimLevel() >= 4);
+      PivotBlocker blocker = new PivotBlocker(cluster, () -> cluster.getInterimLevel() >= 4);
       cluster.network.setInterceptor(message -> {
         if (message.request() instanceof SampleGroups) {
           FaultyCluster.waitUntil("level 1 is reported", () -> cluster.getInterimLevel() >= 1);
@@ -55,8 +48,17 @@ class BackgroundRulesTest {
               .setShortJobWorkPerThread(1)
               .setOverlapsBoundedPass(overlapsBoundedPass)
               .build();
-      ProfileResult result = cluster.runJob(DRIVER_ID, FaultyCluster.createTag("job", 1), cluster.createSnapshot("table"), JobOptions.DEFAULT, config).result();
-      List<ProfileResult> interimResults = cluster.takeInterimOutcomes().stream().map(JobOutcome::result).toList();
+      ProfileResult result =
+          cluster
+              .runJob(
+                  DRIVER_ID,
+                  FaultyCluster.createTag("job", 1),
+                  cluster.createSnapshot("table"),
+                  JobOptions.DEFAULT,
+                  config)
+              .result();
+      List<ProfileResult> interimResults =
+          cluster.takeInterimOutcomes().stream().map(JobOutcome::result).toList();
 
       assertThat(EngineScenario.listItems(result))
           .isEqualTo(NearMissTable.listExpectedItems(table));

@@ -122,8 +122,7 @@ class CellPropertyTest {
       throws IOException {
     ChangingTable table =
         new ChangingTable(random, directory, WORKER_COUNT, createTable(random, rowCount));
-    JobOptions options =
-        EngineScenario.drawOptions(random, WORKER_COUNT);
+    JobOptions options = EngineScenario.drawOptions(random, WORKER_COUNT);
     Set<String> counterNames = new HashSet<>();
     try (FaultyCluster cluster =
         new FaultyCluster(

@@ -303,7 +303,10 @@ final class FaultyCluster implements AutoCloseable {
 
   /** Returns the highest level of the interim results that are not taken yet, or -1. */
   int getInterimLevel() {
-    return interimOutcomes.stream().mapToInt(outcome -> outcome.result().checkedLevel()).max().orElse(-1);
+    return interimOutcomes.stream()
+        .mapToInt(outcome -> outcome.result().checkedLevel())
+        .max()
+        .orElse(-1);
   }
 
   /** Returns the interim results since the last call. */

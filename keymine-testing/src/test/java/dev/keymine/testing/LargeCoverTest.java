@@ -13,21 +13,15 @@ import dev.keymine.engine.cover.CompactSets;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.search.CheckpointEntry;
-import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A cover that is packed, compacted by workers, and checkpointed run by run. */
 @Timeout(120)
@@ -40,7 +34,6 @@ class LargeCoverTest extends SnapshotTestBase {
           .setCheckpointInterval(Duration.ZERO)
           .setMaxUnpackedSetCount(16)
           .build();
-
 
   LargeCoverTest() {
     super(RandomTable.createUniform(new SplittableRandom(1), 12, 150, 6));

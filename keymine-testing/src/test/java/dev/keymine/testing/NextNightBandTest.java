@@ -5,12 +5,9 @@ import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.JobProgress;
 import dev.keymine.engine.driver.SearchConfig;
-import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
-import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.testing.FaultyCluster.Resources;
 import dev.keymine.testing.reference.Item;
@@ -19,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,7 +58,8 @@ class NextNightBandTest {
               List.copyOf(snapshotIds),
               true);
       JobOutcome outcome =
-          DiscoveryJob.runJob(cluster.getContext(DRIVER_ID), specification, cluster.createListener(), config);
+          DiscoveryJob.runJob(
+              cluster.getContext(DRIVER_ID), specification, cluster.createListener(), config);
       List<JobOutcome> interimOutcomes = cluster.takeInterimOutcomes();
       snapshotIds.addFirst(id);
       NextNightPropertyTest.assertMatchesReference(outcome, table.getTable(), OPTIONS, id);

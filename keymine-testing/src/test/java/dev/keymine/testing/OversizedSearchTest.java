@@ -36,7 +36,6 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -187,8 +186,7 @@ class OversizedSearchTest {
   private void assertResumedJobKeepsLevels(int setCount, int maxLhs) throws IOException {
     String expectedReason = maxLhs < 0 ? "result_too_large" : "max_lhs";
     SplittableRandom random = new SplittableRandom(1);
-    RandomTable table =
-        RandomTable.createUniform(random, 21, 40, 3);
+    RandomTable table = RandomTable.createUniform(random, 21, 40, 3);
     startCluster(table, SMALL_DRIVER);
     CheckpointRecorder recorder = CheckpointRecorder.startRecording(cluster, "first");
     JobOutcome expected =

@@ -2,14 +2,10 @@ package dev.keymine.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.JobProgress;
 import dev.keymine.engine.driver.SearchConfig;
-import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
-import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.report.format.FormatOptions;
@@ -23,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,7 +101,9 @@ class RankingMemoryTest {
     assertThat(outcome.partialReason()).isNull();
     List<JobOutcome> interimOutcomes = cluster.takeInterimOutcomes();
     assertThat(interimOutcomes).isNotEmpty();
-    return Stream.concat(interimOutcomes.stream(), Stream.of(outcome)).map(JobOutcome::result).toList();
+    return Stream.concat(interimOutcomes.stream(), Stream.of(outcome))
+        .map(JobOutcome::result)
+        .toList();
   }
 
   private static String formatResult(ProfileResult result, ResultFormat format) throws IOException {

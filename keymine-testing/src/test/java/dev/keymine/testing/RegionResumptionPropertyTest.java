@@ -1,6 +1,5 @@
 package dev.keymine.testing;
 
-import static dev.keymine.testing.EngineScenario.chooseElement;
 import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static dev.keymine.testing.FaultyCluster.createTag;
 import static dev.keymine.testing.FaultyCluster.getWorkerId;
@@ -53,8 +52,7 @@ class RegionResumptionPropertyTest {
             ? RandomTable.create(random, columnCount, rowCount)
             : createSkewedTable(random, columnCount, rowCount);
     SearchConfig config = drawConfig(random);
-    JobOptions options =
-        EngineScenario.drawOptions(random, WORKER_COUNT);
+    JobOptions options = EngineScenario.drawOptions(random, WORKER_COUNT);
     try (FaultyCluster cluster =
         new FaultyCluster(directory, WORKER_COUNT, FaultyCluster.Resources.DEFAULT)) {
       cluster.writeShards(table, 1);

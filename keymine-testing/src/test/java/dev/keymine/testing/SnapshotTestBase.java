@@ -3,7 +3,6 @@ package dev.keymine.testing;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;

@@ -10,19 +10,14 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.search.DiscoveryJob;
-import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A cover that exceeds the driver's memory, and is enumerated without an index. */
 @Timeout(300)

@@ -4,11 +4,9 @@ import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.kernel.record.RecordLayout;
 import dev.keymine.rpc.Request;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
