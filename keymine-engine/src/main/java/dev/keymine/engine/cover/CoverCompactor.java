@@ -78,7 +78,7 @@ public final class CoverCompactor {
     if (failure != null) {
       throw KeymineException.from(failure);
     }
-    compactGroups(this::hasGrown, getSearchRangeSize(), this::runInBackground);
+    compactGroups(runs -> hasGrown(runs, keptBytes), getSearchRangeSize(), this::runInBackground);
   }
 
   /** Compacts the whole cover, in ranges as large as the memory allows. */
@@ -134,7 +134,7 @@ public final class CoverCompactor {
   }
 
   /** Runs that are each compacted still make each other redundant, so only the first is not new. */
-  private boolean hasGrown(List<Run> runs) {
+  static boolean hasGrown(List<Run> runs, Map<Integer, Double> keptBytes) {
     Run first = runs.getFirst();
     double oldBytes =
         keptBytes.getOrDefault(
