@@ -20,7 +20,7 @@ final class ThresholdPlanner {
   private static final int MAX_EXCLUDED_COUNT = 4;
 
   /** An input that is evaluated costs as much as this many passing pairs of the sample. */
-  private static final double INPUT_COST = 0.5;
+  private static final double INPUT_COST = 4;
 
   /** A threshold that leaves at most this many sampled pairs is not raised further. */
   private static final int NEGLIGIBLE_PAIR_COUNT = 1;

@@ -57,6 +57,11 @@ final class RecordProjection {
     return projection;
   }
 
+  /** Returns the words of a row up to the last that a record has bits of. */
+  int getRowWordCount() {
+    return masks.length;
+  }
+
   /** The last word that is written overlaps the next record, or the padding. */
   void packRecord(long[] rows, int rowOffset, byte[] target, int targetOffset) {
     for (int w = 0; w < copiedWordCount; w++) {

@@ -124,7 +124,7 @@ final class SlicePacker {
       long[][] rows, ByteSlice references, int count, RecordProjection projection, byte[] target) {
     for (int start = 0; start < count; start += BATCH_ROW_COUNT) {
       int end = Math.min(count, start + BATCH_ROW_COUNT);
-      loadRows(rows, references, start, end);
+      loadRows(rows, references, start, end, projection.getRowWordCount());
       for (int i = start; i < end; i++) {
         int reference = (int) references.getWord(i * Integer.BYTES);
         projection.packRecord(
@@ -136,7 +136,8 @@ final class SlicePacker {
     }
   }
 
-  private void loadRows(long[][] rows, ByteSlice references, int start, int end) {
+  private void loadRows(long[][] rows, ByteSlice references, int start, int end, int wordCount) {
+    int lastWord = Math.max(0, wordCount - 1);
     long words = 0;
     for (int i = start; i < end; i++) {
       int reference = (int) references.getWord(i * Integer.BYTES);
@@ -144,8 +145,8 @@ final class SlicePacker {
       int offset = (char) reference * rowWordCount;
       words ^=
           chunk[offset]
-              ^ chunk[offset + rowWordCount - 1]
-              ^ chunk[offset + Math.min(WORDS_PER_CACHE_LINE, rowWordCount / 2)];
+              ^ chunk[offset + lastWord]
+              ^ chunk[offset + Math.min(WORDS_PER_CACHE_LINE, wordCount / 2)];
     }
     loadedWords = words;
   }
