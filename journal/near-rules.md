@@ -17,20 +17,19 @@ decided and verified items (`Implications`), and the step before the pivots only
 |---|---|---|
 | No sampled pair violates it | A narrow check, and the minority rows | Three scans |
 | Any other | A narrow check finds the conflicting values, and a region searches only their rows | Their share of a shuffle; times the branches if a value is heavy |
-| Its region would cost over a tenth of the pivots' shuffles | It is not. Screens test it as one of [their rules](bit-sliced-screens.md) | The check |
+| Its region would cost more than [it gains](#admission-by-gain) | It is not. Screens test it as one of [their rules](bit-sliced-screens.md) | At most the check |
 
 A prototype searched all rows for each rule, on one reducer for a heavy value. At 4 billion rows every value of an unselective column is heavy, so one rule would cost as many shuffles as all pivots.
 
 The first admission counted only shuffled rows. On 32 machines and 320 million rows of seed 9101, two rules then left the cluster idle for 11 and over 35 s, since each had a few groups of 100 MB or more, on one worker each.
-A group of over a million rows now also costs what the other reducers could do meanwhile. The formula is fitted to that one run, and has not been timed on a cluster. At 4 billion rows it refuses a rule with
-a conflicting value of over about 2.5 million rows, and so loses that rule's gain. Running the rules beside the first pivots would keep it; that is not built.
+The second charged a group of over a million rows with the idle time of all other reducers, and so refused nearly every rule of a large table. Such a group is now a cell, whose minority rows are copied into each of its tasks.
 
 **Proxies.** `part_id`, `part_assembly` and `part_family` have 5.7, 5.2 and 3.9 bits, and were three branches, each of which split all rows. The last has the pairs of the others, and in its region they add
 under 2 bits, which fit the tail.
 
 ## Measurements
 
-Operations a row, on 1 million rows in one process. The cover had the same size in every run. Four jobs shared four cores, so the CPU seconds in brackets, which include the encoding, vary by about 15%.
+**These figures are from before the bit-sliced screens, which took most of this gain.** Operations a row, on 1 million rows in one process. The cover had the same size in every run. Four jobs shared four cores, so the CPU seconds in brackets, which include the encoding, vary by about 15%.
 
 | Seed | Neither | Rules | Rules and proxies |
 |---|---|---|---|
@@ -61,8 +60,58 @@ The regions made `inventory_wide` slower than release 0.4.0. Millions of operati
 | `tpch_wide` | 23 | 5 | 49 | 284; 342 | 32; 33 |
 
 The estimate in shuffles cannot tell these apart. The two largest regions of `inventory_wide` had 61% of the rows and 24% of the operations, and the regions that save most on seed 9103 are as large.
-The gain follows the depth of the pivots' trees, so a table with under 20 pivots now gets no region. That limit lies between the two tables, and rests on nothing else. Without regions, `inventory_wide` takes 40.3 CPU seconds (39.7-40.6) on four cores, against 36.2 (34.9-38.1) for release 0.4.0, in three alternating runs without AOT caches.
-**So it is still slower, and so is `funnel`,** which has enough pivots for 23 regions: 16.4 against 11.9 CPU seconds, for 71 against 32 million operations. No rule's gain is estimated yet, and that is the cause.
+The gain follows the depth of the pivots' trees, so for a while a table with under 20 pivots got no region. That limit lay between the two tables, and rested on nothing else. Without regions, `inventory_wide` takes 40.3 CPU seconds (39.7-40.6) on four cores, against 36.2 (34.9-38.1) for release 0.4.0, in three alternating runs without AOT caches.
+So it was still slower, and so was `funnel`, which has enough pivots for 23 regions: 16.4 against 11.9 CPU seconds, for 71 against 32 million operations.
+
+## Admission by gain
+
+**Our guess was wrong.** From the first table above we expected that rules would halve the work of a cluster, if only their large groups could be divided. We measured that again with today's screens.
+
+**Which rules a large table has.** A planted violation has an LHS value of its own, or is one row, so minority rows decide it at any size. The other rules are accidents: an attribute such as `employee_since` nearly determines
+its entity, because most pairs with one date have one frequent employee. A larger table has more entities for each date, so more values conflict, while the share of violating pairs stays. One rule of seed 9106 had 13% of the rows in
+conflicting groups in a sample of 1 million rows, and about 90% in one of 4 million. The main job's table has only one such rule, whose right-hand side is a flag.
+
+To get the columns of a large table, we generated one shard of 640: `bin/generate-warehouse --variant natural --rows 640000000 --shards 640 --only-shard 0`. Work a row on one core, in single runs, with every rule admitted:
+
+| Table | Rules | Without them | Pivots with them | Their regions | Gain of the pivots |
+|---|---|---|---|---|---|
+| 9101, 1 of 640 million rows | 5 | 622 | 540 | 120 | 13% |
+| 9102, likewise | 0 | 401 | | | |
+| 9103, likewise | 3 | 523 | 428 | 300 | 18% |
+| 9104, likewise | 4 | 1,076 | 832 | 170 | 23% |
+| 9106, likewise | 3 | 1,076 | 875 | 23 | 19% |
+| 9101, 4 of 640 million; with the pivots' shuffles | 5 | 2,479 | 2,299 | 137 | 7% |
+| 9106, likewise | 3 | 3,276 | 3,161 | 86 | 4% |
+| 9102, 1 million rows; only the cheap rules | | 875 | 549 | 24 | 37% |
+| 9103, likewise | | 677 | 588 | 182 | 13% |
+| `tpch_wide` | 5 | 341 | 229 | 47 | 33% |
+| `inventory_wide` | 7 | 611 | 484 | 199 | 21% |
+
+A rule's *lift* is how many times less often its right-hand side differs within a group than in all pairs. Single rules saved 0 to 13%, about 1% for each bit of lift:
+
+| Bits of lift | 4.6 | 4.8 | 5.9 | 6.6 | 8.5 | 10 | 11.5 | 14 | 18 |
+|---|---|---|---|---|---|---|---|---|---|
+| Gain | 2% | -2% | 10% | -2% | 10% | 8% | 7% | 13% | 11% |
+
+A region of all rows cost its shuffle and about twice the reducers' work for a mean pivot. So such a rule about breaks even, and only those with few conflicting rows gain. `NearRuleCosts` has these constants, and a pivot's work as a power of the rows.
+
+| Option | Result |
+|---|---|
+| The gain from `RegionCostEstimator`, with and without the rules | It knows no screens, and has 16 random walks. It gave 5,099 and 83,111 for seed 9103, where the pivots took 523 and 428, and 22,415 and 286 for `funnel` |
+| Weaker rules, down to a lift of 2 and up to 16 bits of LHS | The pivots took 498, 611 and 758 instead of 540, 832 and 875, but the regions 661, 1,666 and 1,048 |
+| Separate searches for the nearly constant right-hand sides | Seed 9102: 364 for those and 313 for the others, against 401 for all. Even keys alone take 182 |
+| Pivots that wait for the rules | Not built. A running pivot gets a new feed with each decided rule, and gains a fifth at most |
+| A pivot as the proxy of every column up to eight above it (30a0dca6) | On 4 million rows and three workers, 27 shuffles instead of 29, and 19 instead of 21, but equal CPU time: 367 against 350 s, and 304 against 301. The first seed needed five routes instead of two, since its selective columns finished later. Removed |
+
+Three alternating runs on four cores, in seconds of wall time and CPU time. `inventory_wide` had two runs.
+
+| Table | Release 0.4.0 | Before | By gain |
+|---|---|---|---|
+| `funnel` | 3.3-3.4; 10.7-11.0 | 3.4-3.6; 11.5-12.3 | 3.2-3.3; 10.6-10.8 |
+| `inventory_wide` | 10.2-11.1; 35.4-39.4 | | 11.5-11.9; 41.3-42.8 |
+
+**`inventory_wide` is still slower, because of its proxies.** Without any among the pivots it takes 522 operations a row instead of 611. On one reducer that also saves up to 10% on five of six natural tables, but
+`hierarchies` then takes 188 instead of 106, and no smaller distance suits both. We left it.
 
 ## The bounded pass of a large table
 
