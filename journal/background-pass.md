@@ -37,6 +37,21 @@ The variant with half the pivots' work ran on 320 million rows, with 50 analysts
 | 50 | No step runs, most likely while routes wait for the pivots to do more work | The limit on the share is replaced by the comparison above |
 | 15 | Merging and enumerating the interim result | None. The final enumeration takes 3 s, so this is probably contention |
 
+## Serial steps on 640 million rows
+
+With seed 9103 on 32 machines, levels 0 to 4 came 216 s after the start of the search, although the routes' work was that of about 60 s. The trace showed where the rest went.
+
+| Seconds | Step | Cause | Change |
+|---|---|---|---|
+| 13 | Probes | | None |
+| 13 | The first list, and the sample on one reducer | Cold code, beside the packing of six pivots | None |
+| 31 | The first pilot: 25 shuffles of about 30 MB | Six at a time, each of which mostly waited | Four times as many pilots run at once |
+| 30 | Rules that a few rows break | The pass found the same two rules that `NearRuleSearch` had decided on the other fork, and decided them again | It first takes over those decisions, after the second pilot |
+| | One comparison with minority rows took up to 22 s | Almost half of it computed the digests of all pairs | Only a new agree set gets digests |
+| 15 | The second pilot | | As the first |
+| 108 | 14 routes | A route held its slot during its trials, and those waited up to 33 s behind the whole shuffles of other routes | All trials precede the routes. Those of a route that the pivots then replace are wasted, at about 6% of a route each |
+| 6 | The interim result | | None |
+
 ## Other steps before the first pivot
 
 | Seen | Change | Effect |

@@ -69,7 +69,7 @@ So it was still slower, and so was `funnel`, which has enough pivots for 23 regi
 
 **Which rules a large table has.** A planted violation has an LHS value of its own, or is one row, so minority rows decide it at any size. The other rules are accidents: an attribute such as `employee_since` nearly determines
 its entity, because most pairs with one date have one frequent employee. A larger table has more entities for each date, so more values conflict, while the share of violating pairs stays. One rule of seed 9106 had 13% of the rows in
-conflicting groups in a sample of 1 million rows, and about 90% in one of 4 million. The main job's table has only one such rule, whose right-hand side is a flag.
+conflicting groups in a sample of 1 million rows, and all rows in one of 4 million. The main job's table has only one such rule, whose right-hand side is a flag.
 
 To get the columns of a large table, we generated one shard of 640: `bin/generate-warehouse --variant natural --rows 640000000 --shards 640 --only-shard 0`. Work a row on one core, in single runs, with every rule admitted:
 
@@ -94,6 +94,7 @@ A rule's *lift* is how many times less often its right-hand side differs within 
 | Gain | 2% | -2% | 10% | -2% | 10% | 8% | 7% | 13% | 11% |
 
 A region of all rows cost its shuffle and about twice the reducers' work for a mean pivot. So such a rule about breaks even, and only those with few conflicting rows gain. `NearRuleCosts` has these constants, and a pivot's work as a power of the rows.
+They overestimate a rule with very few violating pairs: on 16 million rows and six workers, one with 14 bits of lift and a value of 30% of the rows took 51 units a row, against an estimate of 151.
 
 | Option | Result |
 |---|---|
