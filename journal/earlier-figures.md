@@ -260,3 +260,82 @@ worker: that page's fact table with planted pairs. Every result was correct.
 | Workers | Scenario | Runs | p50 | p95 | Worst |
 |---|---|---|---|---|---|
 | 200 | `mixed` | 1 | 7.3 s | 21.0 s | 24.5 s |
+
+## Figures that the manual of 0.4.0 had
+
+They were measured on releases 0.3.0 and 0.4.0, before the pull exchange, the cells and the listings in blocks.
+
+### The next night on `natural`
+
+With [reuse](../docs/nightly-job.md#what-the-next-night-reuses), nights 1 and 2 of the 640 million rows of seed 6101 take 394 and 384 s, which is 35% of the cold run. Each adds 0.5% of the rows, and
+still shuffles about 1,800 B a row. Night 2 has the checksum of a cold run on its snapshot.
+The times of this section omit the [early pass over the low levels](../docs/architecture.md#the-next-night) of a long night, which added 39% in a scaled-down run.
+
+The next figures are of `natural` seed 8313: 16 million rows as Parquet, with a billion results, on 16 machines of 4 cores. Single runs, from `snapshot create` to `complete`.
+Listing the items takes 31 to 33 s of each. The cold run and night 1 started on new worker processes, and the cold run had a slightly earlier build.
+
+```sh
+bin/generate-warehouse --schema-seed 8313 --variant natural --rows 16000000 --shards 16 --only-shard I --format parquet \
+  --night T --output-directory ROOT/facts   # on worker I, with or without --churn
+```
+
+| Night | New rows | Deleted rows | Time | Of the cold run | Shuffled a row |
+|---|---|---|---|---|---|
+| 0, cold | | | 198 s | | 5,820 B |
+| 1 | 80,000 | 0 | 71 s | 36% | 1,260 B |
+| 2 | 80,400 | 0 | 55 s | 27% | 1,270 B |
+| 1 with `--churn` | 80,000 | 9,937 | 132 s | 67% | 5,660 B |
+
+### Skewed columns on 32 workers
+
+640 million CSV rows of an id, 21 skewed columns of 2 to 64 values and 6 computed columns have 36 items. They take 10.4 s on 32 workers of 4 cores, from `snapshot create`
+(one run). 160 million rows with the distribution of the shape `skewed`, whose result is empty, take 5.7 s on 8 workers.
+
+### Rules and listings
+
+The 55 columns of `workloads/freight_schema.py`, in one file (567 MiB as CSV, 89 MiB as Parquet), with every 214th `shipment_id` repeated. Seconds, as the
+median and range of three runs, on 4 cores of a 32-core machine whose other cores were fully loaded. The command line is a
+whole process on files. The API times run from the request to the downloaded result, on one running worker that has encoded the snapshot.
+
+| Command | Rows | Command line: CSV | Parquet | Delta | API: CSV | Parquet | Delta |
+|---|---|---|---|---|---|---|---|
+| `check` | 100,000 | 1.41 (1.38-1.51) | 1.35 (1.11-1.36) | 2.02 (1.80-2.08) | 0.16 (0.14-0.16) | 0.12 (0.10-0.14) | 0.12 (0.10-0.15) |
+| `check` | 1,500,000 | 4.51 (4.15-4.74) | 2.64 (2.48-2.79) | 3.20 (3.12-3.54) | 1.05 (0.93-1.29) | 0.29 (0.27-0.33) | 0.33 (0.30-0.33) |
+| `violations` | 100,000 | 1.02 (0.97-1.08) | 0.97 (0.88-1.05) | 1.41 (1.40-1.57) | 0.16 (0.15-0.82) | 0.13 (0.13-0.41) | 0.15 (0.15-0.25) |
+| `violations` | 1,500,000 | 2.98 (2.97-3.01) | 1.79 (1.75-1.88) | 2.38 (2.27-2.40) | 0.88 (0.83-1.09) | 0.53 (0.51-0.58) | 0.45 (0.45-0.48) |
+| `explain` | 100,000 | 0.85 (0.77-0.88) | 0.83 (0.77-0.98) | 1.53 (1.47-1.59) | 0.06 (0.04-0.06) | 0.05 (0.04-0.05) | 0.05 (0.05-0.05) |
+| `explain` | 1,500,000 | 2.26 (2.14-2.33) | 1.36 (1.21-1.44) | 1.86 (1.83-1.99) | 0.44 (0.40-0.48) | 0.12 (0.12-0.15) | 0.13 (0.13-0.14) |
+| `--max-error` | 100,000 | 2.10 (1.98-2.29) | 2.02 (1.92-2.12) | 2.68 (2.65-2.71) | 0.53 (0.40-0.80) | 0.45 (0.41-0.70) | 0.54 (0.39-0.55) |
+| `--max-error` | 1,500,000 | 7.19 (6.77-7.30) | 6.53 (6.48-6.57) | 7.10 (7.05-7.21) | 3.04 (2.56-3.27) | 2.81 (2.55-3.24) | 2.67 (2.57-3.54) |
+
+The check has 13 rules, of which one has a `where` and two fail. The listing is `--lhs shipment_id --output FILE.parquet`, and the search
+`--max-error 0.01% --max-lhs 2`.
+
+Timed alternately with DuckDB 1.5.1, nine times each on those cores, the command line lists 14,018 Parquet rows in 1.51 s (1.36-1.69)
+against 0.38 s (0.33-0.44), both as whole processes. On four local workers of 1.5 GB, one listing of 4.5 million rows, stored as 3.1 GB, took 104 s with its download.
+With a heap of 300 MB, one run listed 5 million rows in 2.5 million groups, with `--keep-by`, in 57 s.
+
+On the same 4 cores, `profile FILE --max-error 0.1%` takes 0.66 s (0.64-0.69) on adult, 0.98 s (0.92-1.20) on scms-shipments and 2.44 s (2.16-2.95) on
+nycflights13-flights, in five runs each.
+
+On 32 workers and 640 million rows of `planted`, `check` verifies 50 rules with 50 different left-hand sides in 27 s.
+
+### Joins
+
+Whole processes on 4 cores of an AMD EPYC machine whose other cores were busy; medians of three runs, with their ranges. DuckDB runs a full join of
+both tables' counts by value.
+
+| Command | Tables | Seconds | DuckDB |
+|---|---|---|---|
+| `join` | Parquet, 1.5 million x 40,000 rows | 1.7 (1.6-2.2) | 0.24 (0.23-0.25) |
+| `join` | Parquet, 20 million x 3.1 million rows, one value on 30% | 4.9 (4.7-5.3) | 1.3 (1.2-1.4) |
+| `foreign-keys` | Five Parquet tables, the largest 1.5 million x 55 | 12.4 (12.1-13.1) | |
+| `foreign-keys --no-profile-keys` | The same | 6.0 (5.7-6.8) | |
+| `foreign-keys` | TPC-H at scale factor 1, as 1.1 GB of CSV | 25.1 (24.3-25.7) | |
+
+On 32 workers, one foreign key from 640 million rows to 100 million, with one value on 30% of the rows, takes 4.8 s (4.5-5.1: a `join` and two checks).
+Those Parquet tables have three columns; a worker reads a whole file for its checksum, unless it has [already done so](../docs/architecture.md#rule-jobs).
+
+### The real rules against 0.4.0
+
+On 4 shared cores, `profile --max-lhs 4` of 1.5 million freight rows took 13.1 and 13.8 s, and 12.8 and 15.3 s with release 0.4.0.
