@@ -14,6 +14,11 @@ public final class SetSelection {
   /** A block whose selected sets have this many words is tested by column, and not by set. */
   private static final int MIN_SLICED_WORD_COUNT = 32;
 
+  /** From this many supersets of a query in a block on, they are intersected word by word. */
+  private static final int MIN_DENSE_MATCH_COUNT = 4;
+
+  private static final int MAX_RECENT_SETS_PER_BLOCK = 4;
+
   private static final SetMatrix EMPTY_MATRIX =
       new SetMatrix(new long[1][0], new SequentialCompute());
 
@@ -144,30 +149,73 @@ public final class SetSelection {
   }
 
   /**
-   * Removes from {@code mask} what a superset of {@code query} lacks, among the blocks from number
-   * {@code startBlock} on. Returns false once nothing is left.
+   * Removes from {@code mask} what a superset of {@code query} lacks, among the blocks from number {@code
+   * startBlock} on. Returns false once nothing is left.
    *
-   * @param columns has {@link #FILTER_COLUMN_COUNT} members of the query from index {@code first}
-   * @param recent receives the supersets that removed something
+   * @param columns from {@code first} to {@code end}, the members of the query that a selected set
+   *     may lack. {@link #FILTER_COLUMN_COUNT} entries from {@code first} must be members
+   * @param recent receives supersets that removed something
    */
   boolean intersectSupersets(
-      int startBlock, long[] query, int[] columns, int first, long[] mask, RecentSupersets recent) {
+      int startBlock, long[] query, int[] columns, int first, int end, long[] mask, RecentSupersets recent) {
+    boolean isFilterExact = end - first <= FILTER_COLUMN_COUNT;
     for (int i = 2 * startBlock; i < length; i += 2) {
       int block = (int) blocks[i];
       long matching = blocks[i + 1] & matchSixColumns(block, columns, first);
       matching &= matchSixColumns(block, columns, first + 6);
-      for (; matching != 0; matching &= matching - 1) {
-        int index = block * Long.SIZE + Long.numberOfTrailingZeros(matching);
-        if (SetList.countMissing(matrix.sets, index, mask) > 0
-            && SetList.countMissing(matrix.sets, index, query) == 0) {
-          recent.addSet(matrix.sets, index);
-          if (!SetList.retainMembers(matrix.sets, index, mask)) {
-            return false;
-          }
+      if (matching != 0) {
+        boolean isDense = isFilterExact && Long.bitCount(matching) >= MIN_DENSE_MATCH_COUNT;
+        boolean isOpen =
+            isDense
+                ? intersectBlock(block, matching, mask, recent)
+                : intersectCandidates(block, matching, query, mask, recent);
+        if (!isOpen) {
+          return false;
         }
       }
     }
     return true;
+  }
+
+  /** As {@link #intersectBlock}, for those of {@code selected} that contain {@code query}. */
+  private boolean intersectCandidates(
+      int block, long selected, long[] query, long[] mask, RecentSupersets recent) {
+    for (long rest = selected; rest != 0; rest &= rest - 1) {
+      int index = block * Long.SIZE + Long.numberOfTrailingZeros(rest);
+      if (SetList.countMissing(matrix.sets, index, mask) > 0
+          && SetList.countMissing(matrix.sets, index, query) == 0) {
+        recent.addSet(matrix.sets, index);
+        if (!SetList.retainMembers(matrix.sets, index, mask)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Intersects {@code mask} with the {@code selected} sets, and returns whether anything is left. */
+  private boolean intersectBlock(int block, long selected, long[] mask, RecentSupersets recent) {
+    long refuting = 0;
+    long remaining = 0;
+    for (int w = 0; w < mask.length; w++) {
+      long common = mask[w];
+      long rest = selected;
+      // A dependency that holds can have many supersets, none of which refutes it.
+      if (Long.bitCount(selected) > Long.bitCount(common)) {
+        rest &= ~retainSupersets(block, selected, w, common);
+      }
+      for (long[] words = matrix.sets[w]; rest != 0 && common != 0; rest &= rest - 1) {
+        long lacked = common & ~words[block * Long.SIZE + Long.numberOfTrailingZeros(rest)];
+        refuting |= Long.lowestOneBit(rest) & ((lacked | -lacked) >> 63);
+        common ^= lacked;
+      }
+      mask[w] = common;
+      remaining |= common;
+    }
+    for (int i = 0; i < MAX_RECENT_SETS_PER_BLOCK && refuting != 0; i++, refuting &= refuting - 1) {
+      recent.addSet(matrix.sets, block * Long.SIZE + Long.numberOfTrailingZeros(refuting));
+    }
+    return remaining != 0;
   }
 
   private long matchSixColumns(int block, int[] columns, int first) {
@@ -213,10 +261,17 @@ public final class SetSelection {
     long supersets = selected;
     // The highest columns are in the fewest sets.
     for (int w = columns.length - 1; w >= 0; w--) {
-      for (long rest = Long.reverse(columns[w]); rest != 0 && supersets != 0; rest &= rest - 1) {
-        int column = w * Long.SIZE + Long.SIZE - 1 - Long.numberOfTrailingZeros(rest);
-        supersets &= matrix.setsByBit[column * matrix.blockCount + block];
-      }
+      supersets = retainSupersets(block, supersets, w, columns[w]);
+    }
+    return supersets;
+  }
+
+  /** The same for the {@code columns} of word {@code w}. */
+  private long retainSupersets(int block, long selected, int w, long columns) {
+    long supersets = selected;
+    for (long rest = Long.reverse(columns); rest != 0 && supersets != 0; rest &= rest - 1) {
+      int column = w * Long.SIZE + Long.SIZE - 1 - Long.numberOfTrailingZeros(rest);
+      supersets &= matrix.getContainingSets(column, block);
     }
     return supersets;
   }

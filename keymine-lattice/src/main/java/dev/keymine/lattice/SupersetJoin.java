@@ -71,11 +71,13 @@ public final class SupersetJoin {
   private void intersectMasks(int start, int end, Compute.TaskGroup tasks) {
     int searchedIndex = start;
     for (int index = start; index < end; index++) {
+      long anyRhs = 0;
       for (int w = 0; w < mask.length; w++) {
         query[w] = queries[w][index];
         mask[w] = masks[w][index];
+        anyRhs |= mask[w];
       }
-      if (recent.intersectSupersets(query, mask)) {
+      if (anyRhs != 0 && recent.intersectSupersets(query, mask)) {
         if (tasks.hasFailed()) {
           return;
         }
@@ -116,7 +118,7 @@ public final class SupersetJoin {
     SetSelection targets = selections[depth];
     int startBlock = 0;
     while ((startBlock < targets.getBlockCount() || extendSelection(depth))
-        && targets.intersectSupersets(startBlock, query, bits, depth, mask, recent)) {
+        && targets.intersectSupersets(startBlock, query, bits, depth, bitCount, mask, recent)) {
       startBlock = targets.getBlockCount();
     }
   }

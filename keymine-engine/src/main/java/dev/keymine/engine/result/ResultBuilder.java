@@ -1,5 +1,7 @@
 package dev.keymine.engine.result;
 
+import dev.keymine.lattice.enumeration.ResultEnumerator;
+import java.util.ArrayList;
 import dev.keymine.common.Backoff;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -200,12 +202,16 @@ public final class ResultBuilder {
       return enumerateRegion(driverId, lattice, REGIONS_PER_WORKER * maxItemCount);
     }
     List<Region> parts = lattice.splitRegion();
-    if (header.setCount() > maxItemCount / ITEMS_PER_SET && parts.size() > 1) {
-      session.statistics.addCount("divided_enumerations", 1);
-      // The highest columns have the most items.
-      return new EnumerateRegion.Reply(List.of(), List.copyOf(parts.reversed()));
+    if (header.setCount() <= maxItemCount / ITEMS_PER_SET
+        || parts.size() == 1
+        || (!header.isStreamed() && ResultEnumerator.visitsLevels(lattice, header.setCount()))) {
+      return enumerateRegion(driverId, lattice, maxItemCount);
     }
-    return enumerateRegion(driverId, lattice, maxItemCount);
+    session.statistics.addCount("divided_enumerations", 1);
+    // Most sets contain a low column, so each region of one would read most of the cover.
+    List<Region> regions = new ArrayList<>(parts.subList(parts.size() / 2, parts.size()));
+    regions.addFirst(new Region(lattice.required(), regions.getFirst().allowed(), lattice.maxSize()));
+    return new EnumerateRegion.Reply(List.of(), regions);
   }
 
   private void enumerateOnAllWorkers(RegionQueue queue) {

@@ -19,10 +19,8 @@ final class InterimEnumeration implements AutoCloseable {
   /** Most enumerations end sooner, and so pay nothing. */
   private static final Duration MIN_DELAY = Duration.ofSeconds(3);
 
-  /**
-   * The low levels read the whole cover and copy it to the workers, which takes about half of this.
-   */
-  private static final Duration DELAY_PER_SET = Duration.ofNanos(2_000);
+  /** About the CPU time of the low levels, which a shorter enumeration would not repay. */
+  private static final Duration DELAY_PER_SET = Duration.ofNanos(1_000);
 
   private static final int MAX_LEVEL = 6;
 

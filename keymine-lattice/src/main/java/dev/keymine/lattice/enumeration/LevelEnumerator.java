@@ -1,12 +1,13 @@
 package dev.keymine.lattice.enumeration;
 
 import dev.keymine.common.Compute;
+import dev.keymine.common.SequentialCompute;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.SetList;
 import dev.keymine.lattice.SetMatrix;
-import dev.keymine.lattice.SetSelection;
+import dev.keymine.lattice.SupersetJoin;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,9 +18,13 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>A table of the previous level says which right-hand sides a subset already determines. {@link
  * CandidateEnumerator} proves that by scanning the sets that lack a column, which are most of the
- * cover. This class reads only the sets that contain an LHS (journal/background-pass.md).
+ * cover. This class reads the sets that contain an LHS only until they refute the rest
+ * (journal/background-pass.md).
  */
 public final class LevelEnumerator {
+  /** The left-hand sides of one task. */
+  private static final int BATCH_SIZE = 1 << 11;
+
   private final SetMatrix matrix;
   private final long[] coverRhs;
   private final int[] columns;
@@ -56,7 +61,7 @@ public final class LevelEnumerator {
   }
 
   /**
-   * Returns the candidates with 1 to {@code maxSize} members of {@code columns}, or some of them if
+   * Returns the candidates with 1 to {@code maxSize} members of {@code columns}, ascending within each level, or some of them if
    * over {@code limit}. Two levels of {@link #countWidestLevel} must fit the memory.
    */
   public static Candidates enumerateCandidates(
@@ -71,15 +76,15 @@ public final class LevelEnumerator {
     long[] lowerTable = constants.words();
     for (int level = 1; level <= lastLevel && freeCount.get() >= 0; level++) {
       long[] table = new long[level < lastLevel ? binomials[level][columns.length] * wordCount : 0];
-      Walk[] walks = new Walk[columns.length];
-      for (int i = 0; i < walks.length; i++) {
-        walks[i] = new Walk(level, lowerTable, table);
+      int lhsCount = binomials[level][columns.length];
+      Batch[] batches = new Batch[Math.ceilDiv(lhsCount, BATCH_SIZE)];
+      for (int i = 0; i < batches.length; i++) {
+        int size = Math.min(BATCH_SIZE, lhsCount - i * BATCH_SIZE);
+        batches[i] = new Batch(level, i * BATCH_SIZE, size, lowerTable, table);
       }
-      // The highest columns have the most left-hand sides, and so go first.
-      compute.runAll(walks.length, i -> walks[i].visitHighest(walks.length - 1 - i));
-      for (Walk walk : walks) {
-        blocks.add(new ItemBlock(walk.lhs.toArrays(), walk.rhs.toArrays()));
-      }
+      ItemBlock[] found = new ItemBlock[batches.length];
+      compute.runAll(batches.length, i -> found[i] = batches[i].findCandidates());
+      blocks.addAll(Arrays.asList(found));
       lowerTable = table;
     }
     return new Candidates(
@@ -87,12 +92,12 @@ public final class LevelEnumerator {
   }
 
   /**
-   * Visits the left-hand sides of one level that have the same highest column. A <em>table</em> has
-   * the unrefuted right-hand sides of each LHS of a level, in colexicographic order.
+   * Consecutive left-hand sides of one level. A <em>table</em> has the unrefuted right-hand sides of
+   * each LHS of a level, by its <em>rank</em> in ascending order.
    */
-  private final class Walk {
-    final SetList lhs = new SetList(wordCount);
-    final SetList rhs = new SetList(wordCount);
+  private final class Batch {
+    private final int startRank;
+    private final int size;
     private final long[] lowerTable;
 
     /** Empty for the last level. */
@@ -101,67 +106,66 @@ public final class LevelEnumerator {
     /** The indexes in {@link #columns} of the current LHS, ascending. */
     private final int[] indexes;
 
-    private final long[] lhsWords = new long[wordCount];
-    private final long[] minimalRhs = new long[wordCount];
-    private final long[] impliedRhs = new long[wordCount];
-
-    Walk(int level, long[] lowerTable, long[] table) {
+    Batch(int level, int startRank, int size, long[] lowerTable, long[] table) {
+      this.startRank = startRank;
+      this.size = size;
       this.lowerTable = lowerTable;
       this.table = table;
       indexes = new int[level];
-    }
-
-    void visitHighest(int index) {
-      SetSelection[] selections = new SetSelection[indexes.length];
-      Arrays.setAll(selections, _ -> new SetSelection());
-      selections[indexes.length - 1] = matrix.getAllSets();
-      visitColumn(selections, indexes.length - 1, index);
-    }
-
-    /** {@code selections[position]} has the sets that contain the members above that position. */
-    private void visitColumn(SetSelection[] selections, int position, int index) {
-      int column = columns[index];
-      indexes[position] = index;
-      lhsWords[column >>> 6] ^= 1L << column;
-      if (position == 0) {
-        evaluateLhs(selections[0], column);
-      } else if (index >= position && freeCount.get() >= 0) {
-        selections[position - 1].selectMatching(selections[position], column, true);
-        for (int lower = position - 1; lower < index; lower++) {
-          visitColumn(selections, position - 1, lower);
+      for (int i = level - 1, rest = startRank; i >= 0; i--) {
+        while (binomials[i + 1][indexes[i] + 1] <= rest) {
+          indexes[i]++;
         }
+        rest -= binomials[i + 1][indexes[i]];
       }
-      lhsWords[column >>> 6] ^= 1L << column;
     }
 
-    private void evaluateLhs(SetSelection sets, int lowestColumn) {
-      // The rank of the subset without one member follows from that without the previous one.
-      int rank = 0;
-      int subsetRank = 0;
-      for (int i = 0; i < indexes.length; i++) {
-        rank += binomials[i + 1][indexes[i]];
-        subsetRank += i == 0 ? 0 : binomials[i][indexes[i]];
+    ItemBlock findCandidates() {
+      ItemBlock items = ItemBlock.allocate(wordCount, freeCount.get() < 0 ? 0 : size);
+      for (int item = 0; item < items.size(); item++) {
+        writeOpenItem(items, item);
+        advanceIndexes();
       }
-      Arrays.fill(impliedRhs, 0);
-      for (int i = 0; i < indexes.length; i++) {
-        subsetRank += i == 0 ? 0 : binomials[i][indexes[i - 1]] - binomials[i][indexes[i]];
-        for (int w = 0; w < wordCount; w++) {
-          impliedRhs[w] |= lowerTable[subsetRank * wordCount + w];
-        }
-      }
-      long anyMinimal = 0;
+      ItemBlock refuted = new ItemBlock(items.lhs(), new SetList(items.rhs()).toArrays());
+      SupersetJoin.retainRefuted(refuted, matrix.getAllSets(), new SequentialCompute());
       for (int w = 0; w < wordCount; w++) {
-        long open = coverRhs[w] & ~lhsWords[w] & ~impliedRhs[w];
-        minimalRhs[w] = open == 0 ? 0 : sets.intersectMatching(lowestColumn, true, w, open);
-        anyMinimal |= minimalRhs[w];
-        if (table.length > 0) {
-          table[rank * wordCount + w] = impliedRhs[w] | minimalRhs[w];
+        for (int item = 0; item < items.size(); item++) {
+          items.rhs()[w][item] &= ~refuted.rhs()[w][item];
+          if (table.length > 0) {
+            table[(startRank + item) * wordCount + w] =
+                coverRhs[w] & ~items.lhs()[w][item] & ~refuted.rhs()[w][item];
+          }
         }
       }
-      if (anyMinimal != 0 && freeCount.decrementAndGet() >= 0) {
-        lhs.add(lhsWords);
-        rhs.add(minimalRhs);
+      ItemBlock minimal = items.selectItems(i -> SetList.countMembers(items.rhs(), i) > 0);
+      return freeCount.addAndGet(-minimal.size()) >= 0 ? minimal : ItemBlock.allocate(wordCount, 0);
+    }
+
+    /** Writes the current LHS, with the right-hand sides that none of its subsets determines. */
+    private void writeOpenItem(ItemBlock items, int item) {
+      int firstSubsetRank = 0;
+      for (int i = 0; i < indexes.length; i++) {
+        items.lhs()[columns[indexes[i]] >>> 6][item] |= 1L << columns[indexes[i]];
+        firstSubsetRank += i == 0 ? 0 : binomials[i][indexes[i]];
       }
+      for (int w = 0; w < wordCount; w++) {
+        // The rank of the subset without one member follows from that without the previous one.
+        int subsetRank = firstSubsetRank;
+        long implied = lowerTable[subsetRank * wordCount + w];
+        for (int i = 1; i < indexes.length; i++) {
+          subsetRank += binomials[i][indexes[i - 1]] - binomials[i][indexes[i]];
+          implied |= lowerTable[subsetRank * wordCount + w];
+        }
+        items.rhs()[w][item] = coverRhs[w] & ~items.lhs()[w][item] & ~implied;
+      }
+    }
+
+    private void advanceIndexes() {
+      int i = 0;
+      for (; i + 1 < indexes.length && indexes[i] + 1 == indexes[i + 1]; i++) {
+        indexes[i] = i;
+      }
+      indexes[i]++;
     }
   }
 }

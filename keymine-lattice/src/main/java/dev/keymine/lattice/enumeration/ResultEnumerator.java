@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each part of a region goes to {@link SubtractionEnumerator}, which is far faster on large
  * results. It may do about the work that {@link CandidateEnumerator} would have needed for the
- * items so far; a part that exceeds this goes to the latter.
+ * items so far; a part that exceeds this goes to the latter. The low levels of a large cover go to {@link LevelEnumerator}.
  */
 public final class ResultEnumerator {
   private static final long MIN_ITEM_LIMIT = 1 << 10;
@@ -33,6 +33,11 @@ public final class ResultEnumerator {
 
   /** MMCS needs about this much work for an item, times the cube root of the cover's size. */
   private static final long WORK_PER_ITEM = 100;
+
+  /** A set costs subtraction as much as a visit of this many left-hand sides of a low level. */
+  private static final int VISITED_LHS_PER_SET = 2;
+
+  private static final int MAX_VISITED_LHS_COUNT = 1 << 23;
 
   private final NegativeCover cover;
   private final Compute compute;
@@ -60,6 +65,15 @@ public final class ResultEnumerator {
     wordCount = cover.getRhs().words().length;
     matrix = cover.getMatrix(compute);
     setCount = matrix.getSets()[0].length;
+  }
+
+  /** Returns whether {@code region} has so few left-hand sides that each of them is visited. */
+  public static boolean visitsLevels(Region region, long setCount) {
+    int columnCount = region.allowed().size();
+    return region.required().isEmpty()
+        && region.maxSize() < columnCount / 2
+        && LevelEnumerator.countWidestLevel(columnCount, region.maxSize())
+            <= Math.min(MAX_VISITED_LHS_COUNT, VISITED_LHS_PER_SET * setCount);
   }
 
   /** Returns at most {@code itemLimit} items of {@code region}, and the regions of the others. */
@@ -116,7 +130,7 @@ public final class ResultEnumerator {
       ColumnSet refuted = evaluateRequiredColumns();
       List<Region> parts = region.splitRegion();
       sizeLimited = !refuted.isEmpty() && region.required().size() >= region.maxSize();
-      int next = refuted.isEmpty() ? parts.size() : 1;
+      int next = refuted.isEmpty() || tryVisitLevels() ? parts.size() : 1;
       if (next < parts.size()) {
         createEnumerators(refuted);
       }
@@ -137,11 +151,19 @@ public final class ResultEnumerator {
       return new RegionItems(blocks, List.copyOf(parts.subList(next, parts.size())), sizeLimited);
     }
 
-    /** A part seldom has over twice the items of the last, and one that overflows is wasted. */
+    /** Returns false if the region has too many left-hand sides or items. */
+    private boolean tryVisitLevels() {
+      return visitsLevels(region, setCount)
+          && tryAddCandidates(
+              LevelEnumerator.enumerateCandidates(
+                  cover, region.allowed(), region.maxSize(), itemLimit - itemCount, compute));
+    }
+
+    /** A part that overflows is wasted. It seldom exceeds all earlier ones, or twice the last. */
     private boolean reserveNextPart() {
       return itemCount <= itemLimit / LIMIT_GROWTH
           || tryRaiseLimit()
-          || itemCount + 2 * lastPartItemCount <= itemLimit;
+          || itemCount + Math.max(itemCount, 2 * lastPartItemCount) <= itemLimit;
     }
 
     private boolean tryRaiseLimit() {
@@ -197,14 +219,17 @@ public final class ResultEnumerator {
         budget.work().set(availableWork);
         return false;
       }
-      Candidates candidates =
-          CandidateEnumerator.enumerateCandidates(cover, part, freeCount, compute);
+      fallbackCount = Math.min(fallbackCount + 1, MAX_FALLBACK_COUNT);
+      return tryAddCandidates(
+          CandidateEnumerator.enumerateCandidates(cover, part, freeCount, compute));
+    }
+
+    private boolean tryAddCandidates(Candidates candidates) {
       if (candidates.overflowed()) {
         return false;
       }
       sizeLimited |= candidates.sizeLimited();
       candidates.items().sortItems(compute);
-      fallbackCount = Math.min(fallbackCount + 1, MAX_FALLBACK_COUNT);
       addBlocks(List.of(candidates.items()), List.of(candidates.items()));
       return true;
     }

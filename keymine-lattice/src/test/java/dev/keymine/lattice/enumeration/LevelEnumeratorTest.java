@@ -19,7 +19,7 @@ class LevelEnumeratorTest {
   private final Compute compute = pool.getShare("test", 1, false);
 
   @ParameterizedTest
-  @CsvSource({"500, 4, 8", "300, 9, 200", "12, 14, 1500"})
+  @CsvSource({"500, 4, 8", "300, 9, 200", "12, 14, 1500", "2, 17, 300"})
   void matchesTheDefinitionOfACandidateUpToItsLimit(
       int seedCount, int columnCount, int maxSetCount) {
     for (int seed = 0; seed < seedCount; seed++) {

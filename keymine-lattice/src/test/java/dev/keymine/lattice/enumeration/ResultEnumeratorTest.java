@@ -1,5 +1,6 @@
 package dev.keymine.lattice.enumeration;
 
+import dev.keymine.lattice.SetMatrix;
 import static dev.keymine.lattice.enumeration.CandidateEnumeratorTest.findByDefinition;
 import static dev.keymine.lattice.enumeration.CandidateEnumeratorTest.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -86,6 +87,39 @@ class ResultEnumeratorTest {
         assertThat(actual.lhs()).as("seed=%d", seed).isDeepEqualTo(expected.lhs());
         assertThat(actual.rhs()).as("seed=%d", seed).isDeepEqualTo(expected.rhs());
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"24, 12000, 0.14, 4", "63, 30000, 0.05, 3", "140, 8000, 0.02, 2"})
+  void listsTheLowLevelsOfALargeCoverInOneRegion(
+      int columnCount, int setCount, double density, int maxSize) {
+    RandomSets sets = new RandomSets(1, columnCount);
+    // A compaction would leave too few of these sparse sets.
+    SetList list = new SetList(sets.toArrays(sets.drawDistinctSets(setCount, density)));
+    NegativeCover cover =
+        new NegativeCover(
+            sets.drawSet(1).with(ItemBlock.KEY_BIT),
+            new SetMatrix(SetSorter.sortByHighBits(list, compute), compute));
+    Region region = new Region(sets.empty, sets.drawSet(1), maxSize);
+    ItemBlock expected =
+        ItemBlock.concatenate(
+            sets.empty.words().length,
+            region.splitRegion().stream()
+                .skip(1)
+                .map(part -> enumerateAll(cover, part, Long.MAX_VALUE))
+                .toList());
+    assertThat(expected.size()).isGreaterThan(1000);
+
+    RegionItems items =
+        new ResultEnumerator(cover, maxRootSetCount, compute)
+            .enumerateRegion(region, _ -> expected.size(), /* workLimit= */ 0);
+
+    assertThat(items.remainingRegions()).isEmpty();
+    for (ItemBlock actual :
+        List.of(items.blocks().getFirst(), enumerateAll(cover, region, expected.size() - 1))) {
+      assertThat(actual.lhs()).isDeepEqualTo(expected.lhs());
+      assertThat(actual.rhs()).isDeepEqualTo(expected.rhs());
     }
   }
 
