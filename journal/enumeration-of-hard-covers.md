@@ -78,3 +78,54 @@ An item of seed 73025 still needs about 8 evaluations of a column on bitmaps, 10
 At 80, 28, 130 and 16 instructions, by estimate, that is 1,500 to 2,000 instructions an item, or 250 ns on a hyper-thread; they take 660 to 810 ns.
 DEFLATE adds 90 ns. The profile is flat, with bitmaps at 13 to 35%, large nodes at 25 to 30%, joins at 16 to 20% and merges at 11 to 14%. A further
 factor of two therefore needs fewer operations in all four, or vectors. The Vector API was not tried.
+
+## A second attempt, on covers of a million rows
+
+Seed 73025 has 7.6 million sets and about 650 million left-hand sides there, and seed 73019 has 4.5 million sets. The whole job of 73025 would need 2.5 times less
+time in the enumeration to meet its target, since a quarter of its samples are elsewhere. **It gained about a sixth, by adding up the parts below, so the target is still missed.**
+Samples of regions ran on one thread each, old and new at the same time on a loaded Xeon, with equal item hashes and checksums.
+
+| Change | Before | After |
+|---|---|---|
+| `DeflateWriter` for blocks of 4,096 items or more, in ns an item for the whole encoding, on 73025 and 73019 | 305, 299 | 191, 195; 1.5% more bytes |
+| The checksum reduces once an item instead of five times | 197 | 181 |
+| [The low levels](#the-low-levels) that a long enumeration also lists: levels 2, 3 and 4 of 73025, in CPU seconds | 32 | 0.7 |
+| A region ends at half of its item limit, since the next part may be as large as all earlier ones | 5 to 9% of the counted work was in parts that overflowed | 3% less time, which is within the noise; 13% more regions |
+
+zlib took half of the encoding, mostly to find matches of 3 to 5 bytes, which save nothing where a literal has 3 or 4 bits. Matches of at least 4, 5, 6 and 8 bytes
+gave 20.59, 20.66, 20.68 and 21.24 MB, against zlib's 20.32. The format is unchanged. The native libdeflate was not tried, for the reason that ruled out [Zstandard](large-results.md#block-format).
+
+### Where an item's time goes
+
+For each final item of 73025, the bitmaps visit 2.9 nodes, evaluate 11 columns and emit 2.8 items. The merges then make 14 passes over an item, each of which removes about a tenth, at every depth.
+In the whole job, the bitmaps had 29% of the enumeration's samples, the larger nodes with their merges 38%, the joins 16%, the new encoding 10% and the collector 5%.
+
+| Attempt | Result |
+|---|---|
+| Columns reordered in each region: by frequency, by weighted frequency, or greedily from either end | 3 to 9% less time on 73025, and 4 to 38% more on 73019, before sorting the items back. A first small sample showed 25%, because the old order ran first, on cold code |
+| Candidates of a bitmap subtree ordered by their sets (counted) | 10 to 14% fewer evaluations, before sorting |
+| Dominated sets removed from a bitmap subtree (counted) | 1% fewer evaluations |
+| Testing only the critical sets that have changed, two tables of equal size, and no bounds checks | No gain. The loop lost instructions, but its number of iterations became unpredictable |
+| Recent supersets in 5 operations instead of 9, and 32 instead of 16 | No gain |
+
+Two designs were only estimated. Truth tables of the lowest 12 columns are under 1% full, and would win only with 512-bit vectors. A trie of all visited nodes could test every subset
+before descending, but it cannot see that a column is useless, and exact pruning had only 1.5 times fewer [nodes](enumeration.md).
+What remains is the Vector API for the bitmaps, the merges and the projections, which are two thirds of the time. Each would need a scalar twin, as the kernel has.
+
+### The low levels
+
+Listing levels 0 to 4 took 15 s on a cluster, and we had blamed its load. It takes as long on one idle core: subtraction scans every set for each prefix, although the first few sets refute nearly every left-hand side.
+`LevelEnumerator` visits each left-hand side, but built its selections whole. It now passes batches to `SupersetJoin`, and lists the result's low levels too.
+A dependency that holds has many supersets, none of which refutes it. Those took 63% of the time on 73019, so a block with four or more is now tested by column.
+
+| CPU seconds; single runs | Subtraction | Levels with whole selections | Now |
+|---|---|---|---|
+| 73025, levels 0 to 4 | 18.8 | 3.6 | 0.5 |
+| 73019, levels 0 to 4 | 12.8 | 6.6 | 1.7 |
+| 73019, levels 0 to 5 | 25.2 | | 7.5 |
+| 108,758 sets of seed 9102, levels 0 to 4 | | 0.15 | 0.07 to 0.13 |
+| 1,087 of those sets | | 0.04 | **0.09** |
+| 5,000 random sets with 97% of 500 columns, levels 0 to 2 | | 0.32 | **0.45 to 0.61** |
+
+Small covers pay for the join's work on each query. Compacting 3 million sets, which uses the same join, became about 6% slower. Testing the members beyond the join's filter by column made it 25% slower, and was undone.
+With 435,000 sets, subtraction is twice as fast for level 5, so the levels are visited only up to two left-hand sides a set.

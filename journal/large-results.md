@@ -64,6 +64,40 @@ confirmed that 100 random items hold and are minimal.
 Its summary took 7.7 s, in two scans of the keys. A block is now skipped if even the least selective of its columns would form an
 accidental key, which gives 1.9 s. That bound is weak on a table with flags.
 
+## The end of a large job
+
+Storing 633 MB took 13 s on 32 machines, and 856 MB about as long on 200, so reading chunks ahead seemed to have gained nothing. The two runs had different causes.
+
+| Run | Rate | Cause |
+|---|---|---|
+| 200 machines, one chunk at a time | 60 MB/s | The driver was idle, and read a chunk in 1 ms. The round trip, the write and the sync took turns |
+| 32 machines, four chunks ahead | 50 MB/s | The driver's host took half of its CPU time, which also runs the tunnel. Its 20th best second of the job sent 71 MB, against about 150 on other machines |
+| 32 machines, four chunks ahead, a normal driver | 96 MB in 0.5 s | |
+
+The coordinator still received nothing during each sync of 16 MiB, which now runs beside the next writes. With a link of 190 MB/s and a disk of 250, that should give 190 MB/s instead of about 125.
+On a local disk with fast syncs, both versions took the 3.3 s of the simulated link for 633 MB, so the gain is not measured.
+The followers still copy the file only once the leader has it. Sending blocks during the enumeration would hide about 4 s of the main job, and was not built.
+
+Before that, the enumeration took 10 to 14 s, of which the workers were busy for 5:
+
+| Seen | Change |
+|---|---|
+| The driver sorted the whole cover for the first region, for 3 to 4 s, before any worker got a copy | The lattice of over a million sets is divided at once. The lower half of the columns stays one region: a region for each cost 23% more CPU time at level 4 |
+| The interim enumeration copied the cover to all workers again, and reported level 5 under a second before the whole result | It waits one second more for each million sets, and the driver [lists low levels alone](enumeration-of-hard-covers.md#the-low-levels) |
+
+## A hard schema at full size
+
+Seed 73019 may reach 100 million sets and 20 billion dependencies. Regions of its cover at a million rows have 11 dependencies and 2.2 bytes for each left-hand side, and 16,000 of those in a block.
+
+| Resource | Projected | Limit on a worker of 16 GiB with 14 GB of free disk |
+|---|---|---|
+| Result file | 4.1 GB | 7 GB on the driver: half of its free space. Each coordinator and each holder of the checkpoint needs the file's size too |
+| Blocks | 115,000 | 624,000 in the driver's index |
+| Footer | 6 MB | 128 MiB |
+| Cover | 0.4 GB packed, 1.6 GB with its index | 99 million sets, made by exchanging columns of the real ones, were indexed and enumerated in sampled regions, two at a time, in a heap of 4.5 GB |
+
+The disk is the first limit, at about 34 billion dependencies. Seed 73025 has under 5 dependencies for each left-hand side, and would reach it at 13 billion.
+
 ## Limits
 
 - A new driver enumerates from the start.

@@ -84,7 +84,7 @@ What stands in the way of 400 s here, and of 600 s at full size:
 | CPU time of the search | 46,500 s, which are 363 s on 128 cores. The links are now at a quarter of their limit, so compression may no longer repay its 7 to 11% |
 | The steps before the search | 108 s, on cores that are half idle. The seed took 54 s, and 26 s in the run before: it waited 30 s for its first check, and up to 17 s for sorts, while the rows were copied |
 | Levels 0 to 4 come later beside the pivots | 261 s, against 137 to 161 s in release 0.4.0. `SearchConfig.overlapsBoundedPass` has not been compared on a cluster |
-| Storing the result | Still 13 s for 633 MB, so reading its chunks ahead gained nothing, and the round trips were not the limit |
+| Storing the result | Still 13 s for 633 MB, because [the driver's machine was slow](large-results.md#the-end-of-a-large-job) |
 
 ## Questions for 32 machines, on a seed for tuning
 

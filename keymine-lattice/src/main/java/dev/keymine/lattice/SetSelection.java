@@ -149,15 +149,21 @@ public final class SetSelection {
   }
 
   /**
-   * Removes from {@code mask} what a superset of {@code query} lacks, among the blocks from number {@code
-   * startBlock} on. Returns false once nothing is left.
+   * Removes from {@code mask} what a superset of {@code query} lacks, among the blocks from number
+   * {@code startBlock} on. Returns false once nothing is left.
    *
    * @param columns from {@code first} to {@code end}, the members of the query that a selected set
    *     may lack. {@link #FILTER_COLUMN_COUNT} entries from {@code first} must be members
    * @param recent receives supersets that removed something
    */
   boolean intersectSupersets(
-      int startBlock, long[] query, int[] columns, int first, int end, long[] mask, RecentSupersets recent) {
+      int startBlock,
+      long[] query,
+      int[] columns,
+      int first,
+      int end,
+      long[] mask,
+      RecentSupersets recent) {
     boolean isFilterExact = end - first <= FILTER_COLUMN_COUNT;
     for (int i = 2 * startBlock; i < length; i += 2) {
       int block = (int) blocks[i];
@@ -193,7 +199,9 @@ public final class SetSelection {
     return true;
   }
 
-  /** Intersects {@code mask} with the {@code selected} sets, and returns whether anything is left. */
+  /**
+   * Intersects {@code mask} with the {@code selected} sets, and returns whether anything is left.
+   */
   private boolean intersectBlock(int block, long selected, long[] mask, RecentSupersets recent) {
     long refuting = 0;
     long remaining = 0;

@@ -1,7 +1,5 @@
 package dev.keymine.engine.result;
 
-import dev.keymine.lattice.enumeration.ResultEnumerator;
-import java.util.ArrayList;
 import dev.keymine.common.Backoff;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -16,8 +14,10 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.Region;
+import dev.keymine.lattice.enumeration.ResultEnumerator;
 import dev.keymine.report.model.EncodedItems;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -210,7 +210,8 @@ public final class ResultBuilder {
     session.statistics.addCount("divided_enumerations", 1);
     // Most sets contain a low column, so each region of one would read most of the cover.
     List<Region> regions = new ArrayList<>(parts.subList(parts.size() / 2, parts.size()));
-    regions.addFirst(new Region(lattice.required(), regions.getFirst().allowed(), lattice.maxSize()));
+    regions.addFirst(
+        new Region(lattice.required(), regions.getFirst().allowed(), lattice.maxSize()));
     return new EnumerateRegion.Reply(List.of(), regions);
   }
 

@@ -61,8 +61,9 @@ public final class LevelEnumerator {
   }
 
   /**
-   * Returns the candidates with 1 to {@code maxSize} members of {@code columns}, ascending within each level, or some of them if
-   * over {@code limit}. Two levels of {@link #countWidestLevel} must fit the memory.
+   * Returns the candidates with 1 to {@code maxSize} members of {@code columns}, ascending within
+   * each level, or some of them if over {@code limit}. Two levels of {@link #countWidestLevel} must
+   * fit the memory.
    */
   public static Candidates enumerateCandidates(
       NegativeCover cover, ColumnSet columns, int maxSize, long limit, Compute compute) {
@@ -92,8 +93,8 @@ public final class LevelEnumerator {
   }
 
   /**
-   * Consecutive left-hand sides of one level. A <em>table</em> has the unrefuted right-hand sides of
-   * each LHS of a level, by its <em>rank</em> in ascending order.
+   * Consecutive left-hand sides of one level. A <em>table</em> has the unrefuted right-hand sides
+   * of each LHS of a level, by its <em>rank</em> in ascending order.
    */
   private final class Batch {
     private final int startRank;

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each part of a region goes to {@link SubtractionEnumerator}, which is far faster on large
  * results. It may do about the work that {@link CandidateEnumerator} would have needed for the
- * items so far; a part that exceeds this goes to the latter. The low levels of a large cover go to {@link LevelEnumerator}.
+ * items so far; a part that exceeds this goes to the latter. The low levels of a large cover go to
+ * {@link LevelEnumerator}.
  */
 public final class ResultEnumerator {
   private static final long MIN_ITEM_LIMIT = 1 << 10;

@@ -1,6 +1,5 @@
 package dev.keymine.lattice.enumeration;
 
-import dev.keymine.lattice.SetMatrix;
 import static dev.keymine.lattice.enumeration.CandidateEnumeratorTest.findByDefinition;
 import static dev.keymine.lattice.enumeration.CandidateEnumeratorTest.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.RandomSets;
 import dev.keymine.lattice.Region;
 import dev.keymine.lattice.SetList;
+import dev.keymine.lattice.SetMatrix;
 import dev.keymine.lattice.SetSorter;
 import dev.keymine.lattice.enumeration.ResultEnumerator.RegionItems;
 import java.util.ArrayList;
