@@ -45,7 +45,7 @@ With seed 9103 on 32 machines, levels 0 to 4 came 216 s after the start of the s
 |---|---|---|---|
 | 13 | Probes | | None |
 | 13 | The first list, and the sample on one reducer | Cold code, beside the packing of six pivots | None |
-| 31 | The first pilot: 25 shuffles of about 30 MB | Six at a time, each of which mostly waited | Four times as many pilots run at once |
+| 31 | The first pilot: 25 shuffles of about 30 MB | Six at a time, each of which mostly waited | Up to four times as many pilots run at once, one for each 128 MiB of the pool |
 | 30 | Rules that a few rows break | The pass found the same two rules that `NearRuleSearch` had decided on the other fork, and decided them again | It first takes over those decisions, after the second pilot |
 | | One comparison with minority rows took up to 22 s | Almost half of it computed the digests of all pairs | Only a new agree set gets digests |
 | 15 | The second pilot | | As the first |

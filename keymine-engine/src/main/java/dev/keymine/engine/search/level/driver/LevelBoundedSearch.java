@@ -43,6 +43,9 @@ public final class LevelBoundedSearch {
    */
   private static final int SMALL_SHUFFLE_FACTOR = 4;
 
+  /** A holder needs as many buffers to pack few rows as to pack all. */
+  private static final long POOL_BYTES_PER_SMALL_SHUFFLE = 128 << 20;
+
   private final ClusterSession session;
   private final SearchState state;
   private final RowSample sample;
@@ -309,7 +312,9 @@ public final class LevelBoundedSearch {
 
   private int countSmallShuffleSlots() {
     int count = shuffler.countConcurrentShuffles();
-    return count == 1 ? 1 : SMALL_SHUFFLE_FACTOR * count;
+    long fittingCount =
+        session.workers.getMinMemoryBudget().totalBytes() / POOL_BYTES_PER_SMALL_SHUFFLE;
+    return count == 1 ? 1 : Math.clamp(fittingCount, count, SMALL_SHUFFLE_FACTOR * count);
   }
 
   private static void runSteps(List<Runnable> steps, int slotCount) {
