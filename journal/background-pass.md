@@ -52,6 +52,8 @@ With seed 9103 on 32 machines, levels 0 to 4 came 216 s after the start of the s
 | 108 | 14 routes | A route held its slot during its trials, and those waited up to 33 s behind the whole shuffles of other routes | All trials precede the routes. Those of a route that the pivots then replace are wasted, at about 6% of a route each |
 | 6 | The interim result | | None |
 
+In the next run of that table, the first trials ended 58 s after the start of the search instead of 106 s, and all 16 after 63 s. Its machines were faster and it had other changes, so that is not the gain of these alone.
+
 ## Other steps before the first pivot
 
 | Seen | Change | Effect |

@@ -95,6 +95,8 @@ A rule's *lift* is how many times less often its right-hand side differs within 
 
 A region of all rows cost its shuffle and about twice the reducers' work for a mean pivot. So such a rule about breaks even, and only those with few conflicting rows gain. `NearRuleCosts` has these constants, and a pivot's work as a power of the rows.
 They overestimate a rule with very few violating pairs: on 16 million rows and six workers, one with 14 bits of lift and a value of 30% of the rows took 51 units a row, against an estimate of 151.
+On 32 machines and 640 million rows of seed 9103, all three rules were refused, with gains of 129 to 227 units a row against costs of 241. No cluster has run a region with a divided group. The estimate omits the routes of the
+bounded pass that a rule would spare.
 
 | Option | Result |
 |---|---|
