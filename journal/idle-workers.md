@@ -46,9 +46,23 @@ The cells give ff975c12, and then all changes except that cells precede the olde
 The host delayed the first two runs of the old build more than the new one's (684 and 201 against 405 and 10 core-seconds), so seed 9104 is the fairest pair. Workers that share cores also use each other's idle time.
 The wide shuffles were as many or fewer, so planning from half-finished pivots added none.
 
+### On 32 machines
+
+640 million rows of seed 9103, one run each. The second has other changes too and faster machines, so only its shares and counters compare.
+
+| | ff975c12 | With all changes |
+|---|---|---|
+| The search's last stretch with under 30 workers that have a task | 20 s | Under 5 s |
+| The cores' time without a task, from 60 s to the last 7 s of the search | | 0% |
+| `search_busy_percent` | 71 | 73 |
+
+That counter has only the workers' processes. Between 120 and 345 s, the kernel and the tunnel took 12 to 14% of the cores' time, the hosts 3 to 5%, and waits for rows or serial work 3 to 12%. The last cell ended 23 s before the deferred halves.
+
+**The cost is a later end of the deferred pivots**, by up to 90 s here. The bounded pass skips only finished pivots, so it searched the routes of three of them itself.
+
 ## Analysts' jobs
 
-In the same run on 32 machines, four of 50 jobs took 13 to 17.5 s, and the next 8.3 s. The p95 is the third. Nothing was changed for them.
+That last run had a p95 of 4.2 s, and its slowest job took 8.5 s. In the run of the first section, four of 50 jobs took 13 to 17.5 s, and the next 8.3 s. The p95 is the third. Nothing was changed for them.
 
 | Step of those four | Seconds | What it waited for |
 |---|---|---|
