@@ -54,6 +54,19 @@ With seed 9103 on 32 machines, levels 0 to 4 came 216 s after the start of the s
 
 In the next run of that table, the first trials ended 58 s after the start of the search instead of 106 s, and all 16 after 63 s. Its machines were faster and it had other changes, so that is not the gain of these alone.
 
+## What the routes cost
+
+Faster screens had made a pivot only about twice as costly as a route, so we expected the pivots alone to finish the low levels almost as early. `RoutePacer` got a weight for a route's work, and ran twice on the same 32 machines,
+with 640 million rows of seed 9103 and 50 analysts' jobs.
+
+| Weight | Large routes | Levels 0 to 4 | Complete | Search CPU time a row |
+|---|---|---|---|---|
+| 0.5 | 16 | 175 s | 396 s | 54 µs |
+| 2 | 6 | 311 s | 362 s | 49 µs |
+
+**The guess was wrong: the routes cost 9% of the job, and nearly halve the wait for the low levels.** The weight stays 1. With 2, the least selective routes waited for 155 s and then ran anyway, since no early pivot replaces them.
+Starting only those at once might give about 260 and 335 s; that is an estimate, and the choice for a user who needs no interim result.
+
 ## Other steps before the first pivot
 
 | Seen | Change | Effect |

@@ -86,6 +86,21 @@ What stands in the way of 400 s here, and of 600 s at full size:
 | Levels 0 to 4 come later beside the pivots | 261 s, against 137 to 161 s in release 0.4.0. `SearchConfig.overlapsBoundedPass` has not been compared on a cluster |
 | Storing the result | Still 13 s for 633 MB, because [the driver's machine was slow](large-results.md#the-end-of-a-large-job) |
 
-## Questions for 32 machines, on a seed for tuning
+## 32 machines, on a seed for tuning
 
-Does compression repay its CPU time on links at a quarter of their limit, and how much of the 108 s before the search is due to the rows' copies? Both depend on real links, and on machines of unequal speed.
+Real links and machines of unequal speed decide these questions. The table is 640 million rows of seed 9103, and all four runs had one checksum. The first two shared their machines, whose speeds differed by a factor of 2.6, and so did the last two, which also had the analysts.
+
+| Build | Variant | Levels 0 to 4 | Complete | Search CPU time a row | Shuffled a row |
+|---|---|---|---|---|---|
+| ff975c12 | | 260 s | 519 s | 67 µs | 1,280 B |
+| | No compression, and copies only after 40 s | 258 s | 542 s | 63 µs | 2,060 B |
+| 2ae7fdd2 and e7959b90 | [Nearly all routes](background-pass.md#what-the-routes-cost) | 175 s | 396 s | 54 µs | 1,410 B |
+| | Few routes | 311 s | 362 s | 49 µs | 1,060 B |
+
+| Question | Answer |
+|---|---|
+| Does compression repay its CPU time? | Yes. It costs 7% of the workers' time, and saves more in the kernel and the tunnels |
+| Do the rows' copies delay the seed? | By 10 s here, with the probes. Later they cost about as much on busy cores, and were complete after 163 s instead of 100, so they stay early |
+| Why did the seed of the run of 686 s take 54 s? | Its driver's machine lost 61% of its CPU time to its host, and its tunnel was full with copies. We had suspected the page cache. Workers now report that share, and drivers avoid a machine above a fifth. No run has isolated the gain |
+| Why were there eleven full counts before the pivots? | Eight were [false keys](real-rules.md) |
+| Does the workers' limited inlining slow a long job? | No. Half of the workers had the compiler's defaults in one run, and the other half in the next. With them, a worker took 0.98 times the tasks, with a standard error of 0.03 |
