@@ -30,7 +30,7 @@ Three worker processes of 4 threads with TLS, each with a 32nd of the target's r
 and 51 CPU seconds, and shuffled 658 MB: 2.0 s for the scan and 1.1 s of waiting for sends. That is one run of cold JVMs on a loaded machine. The counts equalled
 the generator's, also when a worker and the only coordinator were killed during the job.
 
-In one process, a join takes 3.6 times as long as in DuckDB ([figures](../docs/performance.md#joins)). The profile is flat: the JIT
+In one process, a join takes 3.6 times as long as in DuckDB ([figures](earlier-figures.md#joins)). The profile is flat: the JIT
 compiler and the collector have 26%, the senders' tables 18%, the reducers' 13%, partitioning 11%, and the snapshot's own scan 11%. A path for 64-bit
 integers was not tried.
 
