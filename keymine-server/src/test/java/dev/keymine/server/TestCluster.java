@@ -116,6 +116,10 @@ public final class TestCluster implements AutoCloseable {
             config, NodeCredentials.load(credentialsDirectory, new NodeIdentity(id, true))));
   }
 
+  CoordinatorNode getCoordinator(String id) {
+    return coordinators.get(id);
+  }
+
   public void stopCoordinator(String id) {
     coordinators.remove(id).close();
   }

@@ -56,7 +56,10 @@ public final class CoordinatorNode implements AutoCloseable {
     return service;
   }
 
-  /** Returns when the node is closed, or throws if its log can no longer be written. */
+  /**
+   * Returns when the node is closed, or throws if it cannot write its log or has lost its
+   * directory.
+   */
   public void awaitTermination() {
     lifetime.awaitTermination();
   }
@@ -87,6 +90,7 @@ public final class CoordinatorNode implements AutoCloseable {
                   changeSignal.notifyWaiter();
                 }));
     var _ = store.getFailure().thenAccept(lifetime::reportFailure);
+    DirectoryGuard.watchDirectory(config.stateDirectory(), lifetime);
     LeaderLoop leaderLoop =
         lifetime.addResource(
             new LeaderLoop(state, store, transport, changeSignal, config.heapBytes()));
