@@ -339,3 +339,38 @@ Those Parquet tables have three columns; a worker reads a whole file for its che
 ### The real rules against 0.4.0
 
 On 4 shared cores, `profile --max-lhs 4` of 1.5 million freight rows took 13.1 and 13.8 s, and 12.8 and 15.3 s with release 0.4.0.
+
+### Realistic tables at commit 0cbdf79
+
+`keymine profile` on [tables with nothing planted](../docs/workloads.md#realistic-tables), whole process, on 8 cores of a 32-core AMD EPYC VM whose other cores ran
+other tables. Times are seconds over three runs, with `-Xmx28g`.
+
+```sh
+taskset -c 0-7 bin/benchmark realistic natural dense-1m --seed 7101 --repeats 3 --timeout 240
+```
+
+| Table | Size | Dependencies | Wall time | CPU time |
+|---|---|---|---|---|
+| Warehouse `natural`, seed 7102 | 100,000 x 60 | 235,724,589 | 19.3 (19.0-19.3) | 131 |
+| Seed 7101 | 100,000 x 60 | 192,786,082 | 13.4 (12.9-14.0) | 83 |
+| Seed 7103 | 100,000 x 60 | 114,669,929 | 10.4 (10.3-10.5) | 66 |
+| TPC-DS `store_sales_wide` | 100,000 x 42 | 178,592,825 | 8.6 (8.3-9.0) | 54 |
+| `generate dense` | 1 million x 57 | 18,714,395 | 8.3 (7.8-8.4) | 48 |
+| `sensors` | 1 million x 29 | 133,473 | 8.0 (7.6-8.1) | 47 |
+| `tpch_wide` | 1 million x 39 | 1,654,624 | 5.9 (5.6-6.0) | 32 |
+| TPC-DS `inventory_wide` | 1 million x 44 | 1,042,349 | 4.8 (4.6-5.3) | 26 |
+| `periodic_snapshot` | 1 million x 20 | 40,310 | 4.1 (3.9-4.1) | 21 |
+| TPC-DS `store_sales` | 1 million x 23 | 923,446 | 3.5 (3.5-3.6) | 17 |
+| `equivalent` | 1,000 x 256 | 65,025 | 0.92 (0.92-0.95) | 3 |
+
+On 32 cores, the three `natural` tables take 12.2, 7.8 and 6.3 s, and keep 15 to 18 cores busy.
+
+### Flags and NULLs
+
+These [shapes](../docs/workloads.md#shapes) are whole runs of `keymine profile` on 4 cores of a loaded machine, in seconds, over three runs:
+
+| Shape | 10,000 rows | 100,000 rows |
+|---|---|---|
+| `flags`, 100 columns | 1.09 (1.08-1.12) | 1.38 (1.35-1.38) |
+| `one_hot`, 40 columns | 1.07 (1.06-1.08) | 1.26 (1.17-1.35) |
+| `nulls`, 200 columns | 1.32 (1.27-1.36) | 2.42 (2.39-2.44) |
