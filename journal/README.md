@@ -99,6 +99,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [user-ids](user-ids.md) | Grants and ownership by id, and token rotation |
 | | [restore](restore.md) | Access after a restore, and uploads in backups |
 | | [trust-model](trust-model.md) | Revoking keys, and what stays trusted |
+| | [short-jobs](short-jobs.md) | Warm-up, which is two thirds of a job of two seconds |
 | | [startup](startup.md) | Startup time and JVM options |
 | | [export-limits](export-limits.md) | Exports that keep all keys, and state their limits |
 | | [id-beside-name-with-typos](id-beside-name-with-typos.md) | The evidence for what an id determines (*replaced* by [real-rules](real-rules.md)) |

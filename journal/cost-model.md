@@ -87,3 +87,11 @@ at `--max-lhs 8`, and was removed. A close pair's credit now counts only as many
 
 **Checks on a weak cover.** If the witnesses are suspended, the reducers' estimate was 25 times their work on two sparse tables. It admitted a first batch of checks, of which most failed, for about 0.8 s with its planning.
 Only 1/128 of that estimate now counts. The shuffles count in full, so a large table still prefers a few checks.
+
+## An enumeration without candidates
+
+On 10,160 rows of 80 random bits, `--max-lhs 6` had not finished after 300 s, although all levels took 2 s. The table has 80 variants of one row, whose pairs overflow the probes.
+Without a limit, the candidates then overflow too, and the witnesses follow. With it there is no candidate, and the enumerator visits 300 million sets to show that.
+
+Under a level limit, the enumeration of a region now ends after 2^27 units, about 0.1 s. The witnesses then start, or get as much work, and the limit grows fourfold. Once they have ended there is none. The job takes 1.3 s.
+Starting with the witnesses whenever the bounded lattice is large was not built: on sparse tables it is large too, and the enumeration is cheap.

@@ -38,6 +38,9 @@ A local join of 5 million x 500,000 rows took 3.8 s (3.5-4.5) in release 0.4.0 o
 ran cold code. With those of a profile, and two joins in their training, it takes 2.0 s (2.0-2.4). It also computed the large file's checksum three times; [once](listings.md#a-listing-of-37-million-rows) made no measurable
 difference in single runs. The target of three times DuckDB's time is 1.35 s, and a join of the small table with itself, on a column of 20 values, takes 0.63 s. The JVM has 32% of the samples, the interpreter 13%, and no Java method over 3%.
 
+On 4 cores, huge pages took it from 1.69 to 1.51 s. Options without annotations (0.08 s in the class log), a training on two different tables, and short loops in `partitionRecords` (0.5 to 0.2 CPU seconds) were within the noise of the whole process.
+It now takes 0.3 s to start, 0.4 s to scan and checksum both files, mostly on one thread, and 0.8 s for the join. DuckDB reads only the two columns.
+
 ## Finding inclusions
 
 All columns go through one shuffle, and a reducer adds each value to every pair of columns that have it. The cost does not grow with the number of

@@ -94,6 +94,9 @@ The final series has 13.5 s (11.8-14.8), 4.1 times DuckDB's time, or 3.2 times i
 The profile is flat: the JVM's compilers and collector have 15%, the kernel 12%, Zstandard 11%, and no Java method over 4%. Each byte is copied about 16 times between the decoded column and the page,
 in rows of 290 bytes of which 80 are lengths. The next step is to keep the values in columns, with their dictionaries, from the workers to the pages, which needs a new version of the stored listing.
 
+**Merging ahead did not help.** For 1.7 of 9 s, only the driver's thread runs: it merges the groups' rows twice and chooses those to keep. We merged batches of 1 MiB on a compute thread while it read the one before.
+The listing took 8.96 s against 8.95, with 5% more CPU time, and the driver's thread stayed busy, presumably on records from another core's cache. That was removed. Huge pages changed nothing either (8.86 s without).
+
 ## Not solved
 
 - Stored listings are not compressed: 680 bytes a row for a table of 60 in Parquet.

@@ -33,3 +33,18 @@ Not tried: one bit for a column that is unique or NULL, which would shorten its 
 ## What is left
 
 `--max-error` on a million such rows had not finished level 3 after 30 s. `RowPartition.refineGroups` had 24% of the samples and the listing of minority rows 23%. The local steps then read their rows 1.7 times, which one step of all rows has since replaced.
+
+## A second look at the identifiers and the register
+
+Of 27 CPU seconds on 500,000 rows with identifiers, the kernel had 10, the compilers 6.5, the interpreter and the JVM 3.5, the witnesses 2.5 and the collector 1.5. Only the scalar comparison of pairs had over 6% of the samples, from five callers.
+[Huge pages and a faster start of the vector scoring](short-jobs.md) took it from 8.1 to 6.8 s. None of these was kept; they are one to three runs each on 4 loaded cores:
+
+| Change | Identifiers and register | Other tables |
+|---|---|---|
+| All vector loops after 2 s of searching instead of 10, which now arrive in the job's last second | 0.90 | 1.08 on charges, and 1.17 on `hierarchies` and `heavy_value`, which end before that repays |
+| All vector loops from the first pass | 0.97 | 1.08 on charges |
+| The scalar comparison pair by pair instead of word by word, from three words on | 0.94 to 0.96 | Within the noise. It would be a second loop |
+| The estimate of the regions shrinks with the share of the partners, which shortens the witnesses | 0.93 | Not run |
+| A sixteenth of the witnesses' budget | 0.97 | Within the noise on charges |
+
+Together they might reach 5.5 s. Six or seven regions of nearly true rules each still shuffle and read all rows, for a third of the wall time.
