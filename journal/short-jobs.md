@@ -43,3 +43,8 @@ So two thirds of such a job are warm-up, and any further code costs three times 
 | C1 only, which long jobs cannot afford | 0.87 | 0.78 |
 
 We had expected the interpreter's time to be a wait for starved compilers. The first two rows refute that: the JVM's time is spread over 2,400 methods.
+
+## Result
+
+[The comparison](../docs/performance.md#against-release-040-on-one-machine) now has 49 tables on a loaded machine. The run of all 67 on an idle one was not repeated.
+The rules remain: `copies`, `calendar` and `distinct_rows` take 1.0 to 1.6 more CPU seconds. On `generate planted`, the screen of composite rules has 18% of the samples and their full tests 10%.

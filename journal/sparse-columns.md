@@ -48,3 +48,6 @@ Of 27 CPU seconds on 500,000 rows with identifiers, the kernel had 10, the compi
 | A sixteenth of the witnesses' budget | 0.97 | Within the noise on charges |
 
 Together they might reach 5.5 s. Six or seven regions of nearly true rules each still shuffle and read all rows, for a third of the wall time.
+
+That table was timed with `--format csv`. On a new seed with the summary, the identifiers take 9.7 s against 19.9 in release 0.4.0, and the charges 6.5 against 21.2.
+The earlier figures, of other seeds, were 8.5-9.3 against 15.9 and 5.9-6.1 against 16.1. The register had taken 8.5-9.0 s, and the cities 2.3-3.0.
