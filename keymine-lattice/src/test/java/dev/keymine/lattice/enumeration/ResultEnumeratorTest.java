@@ -18,6 +18,7 @@ import dev.keymine.lattice.enumeration.ResultEnumerator.RegionItems;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -71,14 +72,11 @@ class ResultEnumeratorTest {
       cover.addAll(sets.toArrays(sets.drawDistinctSets(setCount, density)), compute);
       Region region = new Region(sets.empty, sets.drawSet(1), maxSize);
       ItemBlock expected =
-          ItemBlock.concatenate(
-              sets.empty.words().length,
-              region.splitRegion().stream()
-                  .skip(1)
-                  .map(part ->
-                      CandidateEnumerator.enumerateCandidates(cover, part, Long.MAX_VALUE, compute)
-                          .items())
-                  .toList());
+          concatenateParts(
+              region,
+              part ->
+                  CandidateEnumerator.enumerateCandidates(cover, part, Long.MAX_VALUE, compute)
+                      .items());
       expected.sortItems(compute);
       assertThat(expected.size()).isGreaterThan(50_000);
 
@@ -103,12 +101,7 @@ class ResultEnumeratorTest {
             new SetMatrix(SetSorter.sortByHighBits(list, compute), compute));
     Region region = new Region(sets.empty, sets.drawSet(1), maxSize);
     ItemBlock expected =
-        ItemBlock.concatenate(
-            sets.empty.words().length,
-            region.splitRegion().stream()
-                .skip(1)
-                .map(part -> enumerateAll(cover, part, Long.MAX_VALUE))
-                .toList());
+        concatenateParts(region, part -> enumerateAll(cover, part, Long.MAX_VALUE));
     assertThat(expected.size()).isGreaterThan(1000);
 
     RegionItems items =
@@ -218,6 +211,13 @@ class ResultEnumeratorTest {
     assertThat(keys.size()).isEqualTo(70 * 70 * 70 * 2);
     assertThat(IntStream.range(1, keys.size()))
         .allMatch(i -> SetSorter.compareSets(keys.lhs(), i - 1, keys.lhs(), i) < 0);
+  }
+
+  /** Omits the part that has the required columns alone. */
+  private static ItemBlock concatenateParts(Region region, Function<Region, ItemBlock> listItems) {
+    return ItemBlock.concatenate(
+        region.required().words().length,
+        region.splitRegion().stream().skip(1).map(listItems).toList());
   }
 
   private static ItemBlock streamAll(
