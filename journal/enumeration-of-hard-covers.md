@@ -82,7 +82,8 @@ factor of two therefore needs fewer operations in all four, or vectors. The Vect
 ## A second attempt, on covers of a million rows
 
 Seed 73025 has 7.6 million sets and about 650 million left-hand sides there, and seed 73019 has 4.5 million sets. The whole job of 73025 would need 2.5 times less
-time in the enumeration to meet its target, since a quarter of its samples are elsewhere. **It gained about a sixth, by adding up the parts below, so the target is still missed.**
+time in the enumeration to meet its target, since a quarter of its samples are elsewhere. **The job gained 11%, so the target is still missed.**
+It took 1,573 CPU seconds against 1,759, with equal checksums. That is one run of each, at the same time on 4 loaded cores with heaps of 6 GB, of ff975c12 with and without the changes below.
 Samples of regions ran on one thread each, old and new at the same time on a loaded Xeon, with equal item hashes and checksums.
 
 | Change | Before | After |

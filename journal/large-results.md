@@ -85,6 +85,8 @@ Before that, the enumeration took 10 to 14 s, of which the workers were busy for
 | The driver sorted the whole cover for the first region, for 3 to 4 s, before any worker got a copy | The lattice of over a million sets is divided at once. The lower half of the columns stays one region: a region for each cost 23% more CPU time at level 4 |
 | The interim enumeration copied the cover to all workers again, and reported level 5 under a second before the whole result | It waits one second more for each million sets, and the driver [lists low levels alone](enumeration-of-hard-covers.md#the-low-levels) |
 
+With the division at once, 4.6 million sets of seed 9103 took 2.2 s on 32 machines, against 3.4 s. Those are single runs, and the second cluster was faster.
+
 ## A hard schema at full size
 
 Seed 73019 may reach 100 million sets and 20 billion dependencies. Regions of its cover at a million rows have 11 dependencies and 2.2 bytes for each left-hand side, and 16,000 of those in a block.
