@@ -144,7 +144,7 @@ final class BitPlanes {
           Math.clamp(
               comparator.getCodeBits(source.column()),
               MIN_SLOT_BITS,
-              source.exact() ? maxBits : hashedBits);
+              source.numbered() ? maxBits : hashedBits);
       wordCount += TILE_WORD_COUNT << slotBits[i];
     }
     words = words.length < wordCount ? new long[wordCount] : words;
@@ -165,7 +165,7 @@ final class BitPlanes {
   private boolean needsCodes(ScoreFilter filter, int sourceIndex, RowComparator comparator) {
     ScoreFilter.Source source = filter.sources.get(sourceIndex);
     return comparator.nullsDistinct
-        || (source.exact() && comparator.getCodeBits(source.column()) > slotBits[sourceIndex]);
+        || (source.numbered() && comparator.getCodeBits(source.column()) > slotBits[sourceIndex]);
   }
 
   /** Writes the planes of the other sources for {@code count} rows, reading each word only once. */
@@ -249,9 +249,12 @@ final class BitPlanes {
     int codeBits = records.comparator.getCodeBits(source.column());
     int bits = slotBits[sourceIndex];
     int firstPlane = firstPlanes[sourceIndex];
-    boolean numbersCodes = source.exact() && codeBits > bits;
+    boolean numbersCodes = source.numbered() && codeBits > bits;
     char[] target = getPlanes(sourceIndex);
-    numbering.restart(firstPlane, 1 << bits, emptyPlane);
+    numbering.restart(firstPlane, 1 << bits);
+    if (source.exact()) {
+      numbering.setOverflowPlane(emptyPlane);
+    }
     for (int start = 0; start < size; start += TILE_SIZE) {
       int count = Math.min(TILE_SIZE, size - start);
       records.readCodes(rows, start, count, source.column(), codes);

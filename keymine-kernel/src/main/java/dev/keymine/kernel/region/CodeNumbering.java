@@ -3,8 +3,8 @@ package dev.keymine.kernel.region;
 import dev.keymine.common.Hashes;
 
 /**
- * Gives the first distinct codes of a column consecutive {@link BitPlanes planes}, so that two
- * codes never share one. Not thread-safe.
+ * Gives the first distinct codes of a column consecutive {@link BitPlanes planes}, so that no two of
+ * them share one. Not thread-safe.
  */
 final class CodeNumbering {
   private static final int TABLE_BITS = BitPlanes.MAX_SLOT_BITS + 3;
@@ -17,23 +17,30 @@ final class CodeNumbering {
   private int count;
   private int firstPlane;
   private int maxCount;
-  private int emptyPlane;
+
+  // A later code gets one of the planes from this one on, by the bits of its slot in this mask.
+  private int firstOverflowPlane;
+  private int overflowMask;
 
   int getCount() {
     return count;
   }
 
-  /**
-   * Forgets all codes. Those after the next {@code maxCount} get {@code emptyPlane}, which is below
-   * {@code firstPlane}.
-   */
-  void restart(int firstPlane, int maxCount, int emptyPlane) {
+  /** Forgets all codes. Those after the next {@code maxCount}, a power of two, share the planes. */
+  void restart(int firstPlane, int maxCount) {
     this.firstPlane = firstPlane;
     this.maxCount = maxCount;
-    this.emptyPlane = emptyPlane;
+    firstOverflowPlane = firstPlane;
+    overflowMask = maxCount - 1;
     for (; count > 0; count--) {
       planes[usedSlots[count - 1]] = 0;
     }
+  }
+
+  /** Gives those later codes {@code plane} instead, until the next restart. */
+  void setOverflowPlane(int plane) {
+    firstOverflowPlane = plane;
+    overflowMask = 0;
   }
 
   /**
@@ -55,7 +62,8 @@ final class CodeNumbering {
       keys[slot] = code;
       usedSlots[usedCount] = slot;
       usedCount -= added;
-      target[start + i] = (char) Math.max(plane, emptyPlane);
+      int overflowPlane = firstOverflowPlane + (slot & overflowMask) * BitPlanes.TILE_WORD_COUNT;
+      target[start + i] = (char) (plane | (overflowPlane & (plane - 1) >> 31));
     }
     count = usedCount;
   }

@@ -86,14 +86,13 @@ final class GroupScreener {
       }
     }
     flushPairs(screen, records, group.node());
-    int screenedSize = Math.min(size, tile);
     screen.updatePassRates(
-        GroupMethod.countPairs(screenedSize, Math.min(partnerCount, screenedSize)),
+        GroupMethod.countPairs(size, partnerCount),
         scorePassCount,
         patternPassCount);
     workCount +=
         scorePassCount + (long) GroupMethod.estimateScoringCost(screen.scores, size, partnerCount);
-    return screenedSize == size || round.isCancelled();
+    return tile >= size || round.isCancelled();
   }
 
   /**
@@ -114,14 +113,17 @@ final class GroupScreener {
       thresholds = new byte[rows.length];
     }
     Arrays.fill(thresholdEnds, 0);
-    if (keepsOrder || scores.rareRhs.isEmpty()) {
+    int minThreshold = scores.findMinThreshold(group.constants());
+    if (keepsOrder || minThreshold == scores.threshold) {
       System.arraycopy(groupRows, group.start(), rows, 0, size);
-      Arrays.fill(thresholdEnds, scores.getMinThreshold(), thresholdEnds.length, size);
+      Arrays.fill(thresholdEnds, minThreshold, thresholdEnds.length, size);
       return;
     }
     Arrays.fill(thresholds, 0, size, (byte) scores.threshold);
     for (RareRhs rare : scores.rareRhs) {
-      lowerThresholds(rare, records, groupRows, group);
+      if (!group.constants().contains(rare.column())) {
+        lowerThresholds(rare, records, groupRows, group);
+      }
     }
     for (int i = 0; i < size; i++) {
       thresholdEnds[thresholds[i] + 1]++;
@@ -136,11 +138,10 @@ final class GroupScreener {
 
   private void lowerThresholds(
       RareRhs rare, RecordArray records, int[] groupRows, GroupStack.Group group) {
-    long usualCode = 0;
+    long usualCode = findUsualCode(rare.column(), records, groupRows, group);
     for (int start = 0; start < group.getSize(); start += codes.length) {
       int count = Math.min(codes.length, group.getSize() - start);
       records.readCodes(groupRows, group.start() + start, count, rare.column(), codes);
-      usualCode = start == 0 ? findUsualCode(Math.min(count, VOTE_COUNT)) : usualCode;
       for (int i = 0; i < count; i++) {
         long difference = codes[i] ^ usualCode;
         int equal = (int) (((difference - 1) & ~difference) >>> 63);
@@ -153,9 +154,17 @@ final class GroupScreener {
   }
 
   /**
-   * Returns the majority of the first {@code count} codes if there is one, and any other if not.
+   * Returns the majority code of a sample if there is one, and any other if not. The sample spans
+   * the group, since adjacent rows are often lines of one document.
    */
-  private long findUsualCode(int count) {
+  private long findUsualCode(
+      int column, RecordArray records, int[] groupRows, GroupStack.Group group) {
+    int count = Math.min(group.getSize(), VOTE_COUNT);
+    int stride = group.getSize() / count;
+    for (int i = 0; i < count; i++) {
+      rows[i] = groupRows[group.start() + i * stride];
+    }
+    records.readCodes(rows, 0, count, column, codes);
     long code = 0;
     for (int i = 0, lead = 0; i < count; i++) {
       code = lead == 0 ? codes[i] : code;

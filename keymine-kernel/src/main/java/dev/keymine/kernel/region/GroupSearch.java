@@ -295,7 +295,12 @@ final class GroupSearch {
             node, stack.reserveCopy(group), group.start(), group.end(), scan.getPartnerCount());
       }
       case SCREEN -> screenPairs(group, Objects.requireNonNull(screen));
-      case SPLIT -> pushBranches(group);
+      case SPLIT -> {
+        if (screen != null) {
+          screen.countSplitPairs(GroupMethod.countPairs(group.getSize(), scan.getPartnerCount()));
+        }
+        pushBranches(group);
+      }
     }
   }
 

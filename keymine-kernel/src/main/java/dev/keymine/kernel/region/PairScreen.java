@@ -7,7 +7,15 @@ package dev.keymine.kernel.region;
  * #patterns}. More agree sets never invalidate a screen.
  */
 final class PairScreen {
-  private static final int RECENT_PAIR_COUNT = 1 << 18;
+  /** The planned pass rates weigh as much as this many screened pairs. */
+  private static final int PLANNED_PAIR_COUNT = 1 << 18;
+
+  /**
+   * A pair of a split group weighs this much, at the planned rates. So one unusual group does not
+   * end the screening, and a bad screen costs at most about this share of the splits.
+   */
+  private static final double SPLIT_PAIR_WEIGHT = 0.125;
+
   private static final int MIN_RECORDED_PASS_COUNT = 128;
   private static final double NEGLIGIBLE_COST_PER_PAIR = 1e-4;
 
@@ -23,9 +31,13 @@ final class PairScreen {
   /** Whether a larger table could decide more. */
   final boolean truncated;
 
-  // The shares of the recent pairs that have passed. Threads may lose each other's updates.
+  // The shares of the pairs that have passed. Threads may lose each other's updates.
   float scorePassRate;
   float patternPassRate;
+  private float observedPairCount = PLANNED_PAIR_COUNT;
+
+  private final float plannedScorePassRate;
+  private final float plannedPatternPassRate;
 
   /** What a small screen costs to plan, in compared pairs. */
   private final float planningCost;
@@ -51,6 +63,8 @@ final class PairScreen {
     this.agreementRates = agreementRates;
     this.truncated = truncated;
     scorePassRate = scores.passRate();
+    plannedScorePassRate = scorePassRate;
+    plannedPatternPassRate = this.patternPassRate;
   }
 
   double getPlanningCostPerPair() {
@@ -63,16 +77,24 @@ final class PairScreen {
     }
   }
 
-  void updatePassRates(double pairCount, long scorePassCount, long patternPassCount) {
-    // Most small groups leave the cache line alone.
-    if (Math.max((double) scorePassCount, scorePassRate * pairCount) > MIN_RECORDED_PASS_COUNT) {
-      scorePassRate = averageRate(scorePassRate, pairCount, scorePassCount);
-      patternPassRate = averageRate(patternPassRate, pairCount, patternPassCount);
+  /** Counts the pairs of a group that was split instead of screened. */
+  void countSplitPairs(double pairCount) {
+    double weight = SPLIT_PAIR_WEIGHT * pairCount;
+    if (scorePassRate > plannedScorePassRate) {
+      updatePassRates(weight, weight * plannedScorePassRate, weight * plannedPatternPassRate);
     }
   }
 
-  private static float averageRate(float rate, double pairCount, long passCount) {
-    return (float)
-        ((rate * RECENT_PAIR_COUNT + (double) passCount) / (RECENT_PAIR_COUNT + pairCount));
+  void updatePassRates(double pairCount, double scorePassCount, double patternPassCount) {
+    // Most small groups leave the cache line alone.
+    if (Math.max(scorePassCount, scorePassRate * pairCount) > MIN_RECORDED_PASS_COUNT) {
+      scorePassRate = averageRate(scorePassRate, pairCount, scorePassCount);
+      patternPassRate = averageRate(patternPassRate, pairCount, patternPassCount);
+      observedPairCount += (float) pairCount;
+    }
+  }
+
+  private float averageRate(float rate, double pairCount, double passCount) {
+    return (float) ((rate * observedPairCount + passCount) / (observedPairCount + pairCount));
   }
 }

@@ -19,6 +19,9 @@ final class ScoreFilter {
   static final int MAX_THRESHOLD = 32;
   static final int MAX_RULE_LHS_SIZE = 3;
 
+  /** A pair rarely agrees on the other columns of a longer LHS. */
+  private static final int MAX_NUMBERED_LHS_SIZE = 1;
+
   /** The weights of the inputs of one addition, which takes eight full adders. */
   private static final int[] INPUT_WEIGHTS = {1, 1, 1, 1, 2, 2, 2, 2, 4};
 
@@ -68,8 +71,11 @@ final class ScoreFilter {
   /**
    * A column as an input. Different codes may count as equal, unless it is {@code exact}, in which
    * case equal ones may count as different. Either error only lets more pairs pass.
+   *
+   * @param numbered whether a long code needs a {@link CodeNumbering}, since a single collision of
+   *     a hash would let a pair pass
    */
-  record Source(int column, boolean exact) {}
+  record Source(int column, boolean exact, boolean numbered) {}
 
   /**
    * Creates a filter.
@@ -86,22 +92,26 @@ final class ScoreFilter {
       ColumnSet excluded) {
     this.threshold = threshold;
     this.rareRhs = rareRhs;
+    ColumnSet numbered = excluded.retainBelow(0);
+    for (Rule rule : rules) {
+      numbered = rule.lhs.size() <= MAX_NUMBERED_LHS_SIZE ? numbered.union(rule.lhs) : numbered;
+    }
     List<Integer> indexes = new ArrayList<>();
     for (int index : listAddends(weights)) {
-      indexes.add(index < 0 ? NO_PAIRS : addSource(columns[index], /* exact= */ false));
+      indexes.add(index < 0 ? NO_PAIRS : addInexactSource(columns[index], numbered));
     }
     additionEnd = indexes.size();
     for (Rule rule : rules) {
       int[] lhs = rule.lhs.toArray();
       for (int i = 0; i < MAX_RULE_LHS_SIZE; i++) {
-        indexes.add(i < lhs.length ? addSource(lhs[i], /* exact= */ false) : ALL_PAIRS);
+        indexes.add(i < lhs.length ? addInexactSource(lhs[i], numbered) : ALL_PAIRS);
       }
       indexes.add(
-          rule.rhsBit == ItemBlock.KEY_BIT ? NO_PAIRS : addSource(rule.rhsBit, /* exact= */ true));
+          rule.rhsBit == ItemBlock.KEY_BIT ? NO_PAIRS : addExactSource(rule.rhsBit));
     }
     ruleEnd = indexes.size();
     for (int column : excluded.toArray()) {
-      indexes.add(addSource(column, /* exact= */ true));
+      indexes.add(addExactSource(column));
     }
     inputs = indexes.stream().mapToInt(Integer::intValue).toArray();
     sourceOrder =
@@ -112,9 +122,14 @@ final class ScoreFilter {
             .toArray();
   }
 
-  /** Returns the lowest threshold of any RHS. */
-  int getMinThreshold() {
-    return rareRhs.isEmpty() ? threshold : rareRhs.getFirst().threshold;
+  /** Returns the lowest threshold of any RHS that is not among {@code constants}. */
+  int findMinThreshold(ColumnSet constants) {
+    for (RareRhs rare : rareRhs) {
+      if (!constants.contains(rare.column)) {
+        return rare.threshold;
+      }
+    }
+    return threshold;
   }
 
   /**
@@ -182,8 +197,15 @@ final class ScoreFilter {
     return best;
   }
 
-  private int addSource(int column, boolean exact) {
-    Source source = new Source(column, exact);
+  private int addExactSource(int column) {
+    return addSource(new Source(column, /* exact= */ true, /* numbered= */ true));
+  }
+
+  private int addInexactSource(int column, ColumnSet numbered) {
+    return addSource(new Source(column, /* exact= */ false, numbered.contains(column)));
+  }
+
+  private int addSource(Source source) {
     if (!sources.contains(source)) {
       sources.add(source);
     }

@@ -3,8 +3,11 @@ package dev.keymine.kernel.region;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CodeNumberingTest {
@@ -20,7 +23,8 @@ class CodeNumberingTest {
       int firstPlane = random.nextInt(16, 60_000);
       int maxCount = 1 << random.nextInt(BitPlanes.MAX_SLOT_BITS + 1);
       int valueCount = 1 + random.nextInt(values.length);
-      numbering.restart(firstPlane, maxCount, EMPTY_PLANE);
+      numbering.restart(firstPlane, maxCount);
+      numbering.setOverflowPlane(EMPTY_PLANE);
       List<Long> numbered = new ArrayList<>();
       char[] planes = new char[1000];
       char[] expected = new char[planes.length];
@@ -39,5 +43,24 @@ class CodeNumberingTest {
       assertThat(planes).isEqualTo(expected);
       assertThat(numbering.getCount()).isEqualTo(numbered.size());
     }
+  }
+
+  @Test
+  void givesEqualCodesOnePlaneAfterAllAreUsed() {
+    CodeNumbering numbering = new CodeNumbering();
+    long[] codes = new SplittableRandom(1).longs(5000, 0, 700).map(i -> i * i * i).toArray();
+    char[] planes = new char[codes.length];
+
+    numbering.restart(16, 256);
+    numbering.findPlanes(codes, codes.length, planes, 0);
+
+    Map<Long, Character> planesByCode = new HashMap<>();
+    for (int i = 0; i < codes.length; i++) {
+      planesByCode.putIfAbsent(codes[i], planes[i]);
+      assertThat(planes[i]).isEqualTo(planesByCode.get(codes[i]));
+    }
+    assertThat(planesByCode.values().stream().distinct().map(plane -> (int) plane))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 256).mapToObj(i -> 16 + i * BitPlanes.TILE_WORD_COUNT).toList());
   }
 }

@@ -81,6 +81,20 @@ class PairScreenTest {
     assertThat(screened.workCount()).isLessThan(searchRows(stream, cover, limits).workCount() / 3);
   }
 
+  @Test
+  void returnsToItsPlannedPassRateWhileGroupsAreSplit() {
+    PairScreen screen =
+        new PairScreen(0, new ThresholdPlanner.Result(null, 0.01f), null, 0, null, false, 0, 1);
+    screen.updatePassRates(1e7, 5e6, 0);
+    assertThat(screen.scorePassRate).isGreaterThan(0.4f);
+
+    for (int i = 0; i < 400; i++) {
+      screen.countSplitPairs(1e7);
+    }
+
+    assertThat(screen.scorePassRate).isBetween(0.015f, 0.025f);
+  }
+
   /** Draws items, and adds their violations to {@code cover}. All of a closure are proxies. */
   private static Implications decideItems(
       RandomStream stream, List<ColumnSet> maximalSets, List<ColumnSet> cover) {
