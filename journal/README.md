@@ -30,6 +30,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [portable-kernel](portable-kernel.md) | The loops for any width of vectors and any number of columns, and what each change gained |
 | | [bit-sliced-screens](bit-sliced-screens.md) | Wide tables and weighted thresholds for schemas with many small columns |
 | | [kernel-in-whole-jobs](kernel-in-whole-jobs.md) | Where whole jobs spend their CPU time at each size, and what each change gained |
+| | [kernel-on-real-workers](kernel-on-real-workers.md) | The profile of a worker among 32, cache lines, why screens passed too many pairs, and whether compression repays itself |
 | | [near-rules](near-rules.md) | Nearly true rules before the pivots, and proxies |
 | | [candidate-lists](candidate-lists.md) | The low levels from a list of candidates |
 | | [background-pass](background-pass.md) | The low levels beside the pivots, and the steps before the first pivot |

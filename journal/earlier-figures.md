@@ -374,3 +374,36 @@ These [shapes](../docs/workloads.md#shapes) are whole runs of `keymine profile` 
 | `flags`, 100 columns | 1.09 (1.08-1.12) | 1.38 (1.35-1.38) |
 | `one_hot`, 40 columns | 1.07 (1.06-1.08) | 1.26 (1.17-1.35) |
 | `nulls`, 200 columns | 1.32 (1.27-1.36) | 2.42 (2.39-2.44) |
+
+## The kernel against 0.4.0
+
+The manual had these before [the tuning on real workers](kernel-on-real-workers.md).
+
+These are [replays](../docs/benchmarks.md) of recorded pivots on one thread of a loaded Xeon VM at 2.5 GHz, with all partitions of a pivot in one round. The kernel of release 0.4.0, as it was moved to its module, and the present one took turns in one JVM,
+three times each. The table has the means in µs a row. `-XX:UseAVX=2` selects 256 bits, where release 0.4.0 runs scalar code. No Arm processor was measured.
+
+| `natural` seed and rows | Pivot | 512 bits: 0.4.0 | Now | Ratio | 256 bits: 0.4.0 | Now | Ratio |
+|---|---|---|---|---|---|---|---|
+| 9101, 4 million | `ticket_number` | 5.2 | 4.5 | 1.15 | 10.3 | 6.2 | 1.7 |
+| 9102, 4 million | `voucher_number` | 7.4 | 5.4 | 1.4 | 15.2 | 6.6 | 2.3 |
+| | `journal_number` | 9.4 | 7.0 | 1.35 | 18.5 | 8.2 | 2.3 |
+| 9103, 4 million | `distance` | 4.3 | 1.7 | 2.55 | 9.3 | 2.4 | 3.9 |
+| | `booking_date` | 16.7 | 3.1 | 5.4 | 33.9 | 3.9 | 8.8 |
+| 9104, 4 million | `shipment_date` | 6.6 | 3.8 | 1.7 | 13.5 | 6.3 | 2.1 |
+| | `journal_number` | 15.1 | 8.1 | 1.9 | 25.5 | 10.0 | 2.55 |
+| Geometric mean of those | | | | **1.9** | | | **2.9** |
+| 73019, 1 million | `employee_id` | 61.0 | 13.7 | 4.5 | 95.0 | 18.2 | 5.2 |
+
+That table and the next are of the kernel before [its tuning on whole jobs](kernel-in-whole-jobs.md). The present one is a further 1.34 times as fast with 512 bits, and 1.26 times with 256.
+Six pivots of seed 9104 with 16 million rows, on which it was tuned, take 17.0 CPU seconds (16.9-17.6) against 22.9 (22.7-23.2), and 23.6 (23.0-23.8) against 29.8 (29.8-30.2). Those are three replays side by side, in rounds of 300,000 rows.
+
+The cycles of each part are its samples in one profile of four of those pivots, with 512 bits, divided by its operations. The rooflines are estimates for cached data and a core without a second busy thread.
+
+| Part | For each | Cycles in 0.4.0 | Now | Roofline | Operations in 0.4.0, millions | Now |
+|---|---|---|---|---|---|---|
+| Group scan | Row | 38 | 21 | 8 | 256 | 99 |
+| Splitting | Row | 45 | 33 | 8-10 | 458 | 193 |
+| Comparison | Pair | 25 | 22 | 8-10 | 494 | 309 |
+| Tree walk | Pair | 33 | 20 | 8 | 494 | 197 |
+| Screening | Pair | 6.9 | 2.5 | 0.7 | 1,685 | 9,778 |
+| Copy into whole bytes | Row | | 250 | 40 | | 5 |

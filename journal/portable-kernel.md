@@ -4,7 +4,7 @@
 
 The vector loops needed AVX-512's byte shuffles, so AVX2 and Arm ran scalar code, as did the filters and plans of every table of over 63 column classes. Each part of the kernel was also
 3 to 10 times from its roofline. The aim was 2.5 times fewer cycles for each operation. **That was missed:** with AVX-512 the loops alone gained about 1.2 times on a replay, and with AVX2 1.5 times.
-The rest of [today's gain](../docs/performance.md#the-kernel) is from [the screens](bit-sliced-screens.md), which changed at the same time.
+The rest of [the gain](earlier-figures.md#the-kernel-against-040) is from [the screens](bit-sliced-screens.md), which changed at the same time.
 
 ## Method
 

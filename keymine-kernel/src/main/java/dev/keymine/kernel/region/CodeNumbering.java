@@ -3,8 +3,8 @@ package dev.keymine.kernel.region;
 import dev.keymine.common.Hashes;
 
 /**
- * Gives the first distinct codes of a column consecutive {@link BitPlanes planes}, so that no two of
- * them share one. Not thread-safe.
+ * Gives the first distinct codes of a column consecutive {@link BitPlanes planes}, so that no two
+ * of them share one. Not thread-safe.
  */
 final class CodeNumbering {
   private static final int TABLE_BITS = BitPlanes.MAX_SLOT_BITS + 3;

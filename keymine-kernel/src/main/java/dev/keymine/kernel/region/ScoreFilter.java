@@ -106,8 +106,7 @@ final class ScoreFilter {
       for (int i = 0; i < MAX_RULE_LHS_SIZE; i++) {
         indexes.add(i < lhs.length ? addInexactSource(lhs[i], numbered) : ALL_PAIRS);
       }
-      indexes.add(
-          rule.rhsBit == ItemBlock.KEY_BIT ? NO_PAIRS : addExactSource(rule.rhsBit));
+      indexes.add(rule.rhsBit == ItemBlock.KEY_BIT ? NO_PAIRS : addExactSource(rule.rhsBit));
     }
     ruleEnd = indexes.size();
     for (int column : excluded.toArray()) {
