@@ -87,7 +87,9 @@ final class GroupScreener {
     }
     flushPairs(screen, records, group.node());
     screen.updatePassRates(
-        GroupMethod.countPairs(size, partnerCount), scorePassCount, patternPassCount);
+        GroupMethod.countPairs(size, partnerCount),
+        (double) scorePassCount,
+        (double) patternPassCount);
     workCount +=
         scorePassCount + (long) GroupMethod.estimateScoringCost(screen.scores, size, partnerCount);
     return tile >= size || round.isCancelled();
