@@ -104,3 +104,7 @@ Real links and machines of unequal speed decide these questions. The table is 64
 | Why did the seed of the run of 686 s take 54 s? | Its driver's machine lost 61% of its CPU time to its host, and its tunnel was full with copies. We had suspected the page cache. Workers now report that share, and drivers avoid a machine above a fifth. No run has isolated the gain |
 | Why were there eleven full counts before the pivots? | Eight were [false keys](real-rules.md) |
 | Does the workers' limited inlining slow a long job? | No. Half of the workers had the compiler's defaults in one run, and the other half in the next. With them, a worker took 0.98 times the tasks, with a standard error of 0.03 |
+
+## Questions for release 0.5.0
+
+What do the main job and the hard seed 73019 take on 32 machines, and is a new seed's result right by separate code? If the main job needs under 600 s there, what does it take on 200, where the cells' changes have not run?
