@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,7 +151,8 @@ public final class RegionScheduler {
   /**
    * Searches pivots while the listener accepts them, and returns whether none is left.
    *
-   * @param pivotSlotCount the most tasks at once that are neither within a cell nor half finished
+   * @param pivotSlotCount the most tasks at once that are neither within a cell nor half finished.
+   *     With the half-finished ones, they are at most twice as many
    * @param cellSlotCount the most of all tasks, if it is more
    */
   boolean searchPivots(int pivotSlotCount, int cellSlotCount) {
@@ -210,17 +212,26 @@ public final class RegionScheduler {
         return startAssignment(pivot, pivot.splits.getLast().takeTask());
       }
     }
-    long runningPivotCount =
-        pivots.stream()
-            .flatMap(pivot -> pivot.runningTasks.stream())
-            .filter(progress -> !progress.task.isWithinCell())
-            .count();
-    if (unstartedCount == 0 || runningPivotCount >= pivotSlotCount || !listener.acceptsNewPivot()) {
+    long runningCount = countPivotTasks(pivot -> pivot.runningTasks);
+    // Every reducer keeps the sets and plans of a half-finished pivot too.
+    long openCount = runningCount + countPivotTasks(pivot -> pivot.endingTasks);
+    if (unstartedCount == 0
+        || runningCount >= pivotSlotCount
+        || openCount >= 2L * pivotSlotCount
+        || !listener.acceptsNewPivot()) {
       return null;
     }
     RegionTask task = root.takeTask();
     pivots.addLast(new Pivot(state, new OpenPivots.Pivot(task, List.of(), List.of(), 0)));
     return startAssignment(pivots.getLast(), task);
+  }
+
+  @GuardedBy("this")
+  private long countPivotTasks(Function<Pivot, List<TaskProgress>> getTasks) {
+    return pivots.stream()
+        .flatMap(pivot -> getTasks.apply(pivot).stream())
+        .filter(progress -> !progress.task.isWithinCell())
+        .count();
   }
 
   @GuardedBy("this")
