@@ -33,6 +33,8 @@ Three things made the copies late: a delay of 60 s after the encoding, a limit o
 - A round runs as soon as the driver's view of the workers changes, and not at the next interval of 5 s.
 - Copying the finished columns during the encoding was not built. A shard survives its worker only with all its columns, so it would gain at most the 14 s that 1.5 GB take at 110 MB/s.
 
+A plan first read the failed routes while copies were changing them. A failure between two of its steps threw, and ended the rounds for the rest of the job; the history test found that. A plan now has its own copy of them, and a round that throws is repeated.
+
 With 1,000 workers, 16 segments each would make 32,000 files of 625 rows. A table under 67 million rows now has at most about 1,024 segments, or one for each shard.
 
 ## A notice

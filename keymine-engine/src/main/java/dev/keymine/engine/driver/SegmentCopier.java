@@ -118,6 +118,9 @@ final class SegmentCopier {
           runRound(queue, isLongJob);
         } catch (KeymineException e) {
           job.log.logDetail(() -> "cannot list the copies: " + e.getMessage());
+        } catch (RuntimeException | OutOfMemoryError e) {
+          // Without further rounds, no lost copy would be replaced.
+          job.log.logMessage("cannot plan the copies: " + e);
         }
         roundEndNanos = System.nanoTime();
       }
@@ -142,7 +145,9 @@ final class SegmentCopier {
         new CopyPlanner(
             inventory,
             pendingCopies.stream().filter(this::isFeasible).toList(),
-            this::isUsable,
+            backoffs.keySet().stream()
+                .filter(route -> !isUsable(route))
+                .collect(Collectors.toSet()),
             placement.speeds::getSpeed);
     List<CopyPlanner.Copy> planned =
         new ArrayList<>(isLongJob ? planner.planCopies() : planner.planHandover());

@@ -34,7 +34,7 @@ public final class CopyPlanner {
 
   private final SplitInventory inventory;
   private final SegmentLayout layout;
-  private final Predicate<Route> isUsable;
+  private final Set<Route> failedRoutes;
   private final ToDoubleFunction<String> getSpeed;
   private final Map<Placement, Integer> segmentCounts = new HashMap<>();
   private final Map<Route, Long> sharedRowCounts = new HashMap<>();
@@ -48,16 +48,19 @@ public final class CopyPlanner {
    * Creates a planner.
    *
    * @param pendingCopies those of earlier plans that have not ended
+   * @param failedRoutes get no copy
    * @param getSpeed returns a worker's speed relative to a healthy one
    */
   public CopyPlanner(
       SplitInventory inventory,
       Collection<Copy> pendingCopies,
-      Predicate<Route> isUsable,
+      Set<Route> failedRoutes,
       ToDoubleFunction<String> getSpeed) {
     this.inventory = inventory;
-    this.isUsable = isUsable;
-    this.getSpeed = getSpeed;
+    // Other threads change both, and the steps of one plan must agree.
+    this.failedRoutes = Set.copyOf(failedRoutes);
+    Map<String, Double> speeds = new HashMap<>();
+    this.getSpeed = workerId -> speeds.computeIfAbsent(workerId, getSpeed::applyAsDouble);
     layout = inventory.getLayout();
     for (int position = 0; position < layout.getSegmentCount(); position++) {
       List<String> earlierIds = new ArrayList<>();
@@ -154,14 +157,14 @@ public final class CopyPlanner {
   private boolean canCopy(int position, String targetId) {
     Set<String> holderIds = inventory.getHolderIds(position);
     return !holderIds.contains(targetId)
-        && holderIds.stream().anyMatch(id -> isUsable.test(new Route(id, targetId)));
+        && holderIds.stream().anyMatch(id -> !failedRoutes.contains(new Route(id, targetId)));
   }
 
   /** A whole shard is the preferred source: a copy that was read is evicted last. */
   private void addCopy(int position, String targetId, boolean urgent) {
     Route route =
         inventory.getHolderIds(position).stream()
-            .filter(id -> isUsable.test(new Route(id, targetId)))
+            .filter(id -> !failedRoutes.contains(new Route(id, targetId)))
             .min(
                 Comparator.comparing((String id) -> !inventory.getStayingIds().contains(id))
                     .thenComparing(this::isSlow)

@@ -173,7 +173,14 @@ class CopyPlannerTest {
   }
 
   private CopyPlanner createPlanner(List<Copy> pendingCopies) {
-    return new CopyPlanner(createInventory(), pendingCopies, isUsable, _ -> 1);
+    Set<Route> failedRoutes = new HashSet<>();
+    for (String sourceId : splitIdsByWorker.keySet()) {
+      splitIdsByWorker
+          .keySet()
+          .forEach(targetId -> failedRoutes.add(new Route(sourceId, targetId)));
+    }
+    failedRoutes.removeIf(isUsable);
+    return new CopyPlanner(createInventory(), pendingCopies, failedRoutes, _ -> 1);
   }
 
   private SplitInventory createInventory(String... lostIds) {
