@@ -146,7 +146,7 @@ class Transport:
                 self._monitor_leader(url, connection.sock, attempt_headers, sent, confirmed)
             )
             connection.request(
-                request.method, request.format_target(), body, headers | attempt_headers
+                request.method, request.format_target(), body, {**headers, **attempt_headers}
             )
             sent.set()
             response = connection.getresponse()
