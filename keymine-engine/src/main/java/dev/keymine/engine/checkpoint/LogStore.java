@@ -93,7 +93,7 @@ public final class LogStore {
 
   private Append.Reply appendTo(LogFile log, Append request) throws IOException {
     int[] missingIndexes = log.appendEntries(request.entries(), request.commit());
-    long freeBytes = context.disk().getFreeBytes().orElse(Long.MAX_VALUE);
+    long freeBytes = context.disk().findUnusedBytes().orElse(Long.MAX_VALUE);
     return new Append.Reply(missingIndexes, log.getSizeBytes() > freeBytes / FREE_SPACE_FACTOR);
   }
 

@@ -83,7 +83,7 @@ public final class UploadStore implements DataRoot {
     router.register(
         WriteUploadChunk.class,
         chunk -> {
-          var _ = disk.freeSpace(chunk.upload().sizeBytes() - chunk.offset());
+          disk.freeUnusedSpace(chunk.upload().sizeBytes() - chunk.offset());
           return writeChunk(chunk);
         });
     router.register(ReadUploadChunk.class, this::readChunk);

@@ -67,7 +67,8 @@ public final class SharedDisk {
         .findAny();
   }
 
-  private OptionalLong findUnusedBytes() {
+  /** As {@link #getFreeBytes}, for a file that cannot displace stage outputs. */
+  public OptionalLong findUnusedBytes() {
     try {
       return OptionalLong.of(measureFreeBytes(directory));
     } catch (IOException _) {
@@ -132,6 +133,11 @@ public final class SharedDisk {
                 requiredBytes - outputs.usedBytes().getAsLong(), /* evictsOutputs= */ false)
         ? getFreeBytes()
         : freeBytes;
+  }
+
+  /** As {@link #freeSpace}, for a file that cannot displace stage outputs. */
+  public void freeUnusedSpace(long requiredBytes) {
+    var _ = freeSpace(requiredBytes + outputs.usedBytes().getAsLong());
   }
 
   /** Evicts until the disk has room for {@code bytes}, and returns whether it evicted anything. */

@@ -1,5 +1,6 @@
 package dev.keymine.engine.shuffle.worker;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,6 +79,10 @@ class StageOutputTest {
             .hasMessageContaining("Cannot write");
       }
       assertThat(disk.freeSpace(data.length).orElseThrow()).isGreaterThan(data.length);
+      AtomicInteger evictionCount = new AtomicInteger();
+      disk.setCache(new SharedDisk.Cache(() -> evictionCount.incrementAndGet() < 0, () -> 1L << 30));
+      disk.freeUnusedSpace(data.length);
+      assertThat(evictionCount).hasValue(1);
       assertThat(readSlice(output)).isEqualTo(createExpectedSlice());
 
       try (ScratchFile file = new ScratchFile(disk)) {
