@@ -64,4 +64,22 @@ A large cover is now restored as runs. The rest is the sample, the plans and the
 
 A finished background pass is not repeated, only listed again. An unfinished one is, apart from its nearly true rules and what the finished pivots spare it: its routes' sets are in a fork of the cover, which no checkpoint has.
 
+### With those three changes
+
+[Performance](../docs/performance.md#lost-slow-and-replaced-workers) has the runs of 32 million rows. The changes were timed only together. They replaced these:
+
+| Scenario | 30 million rows | Against no faults | 18 million rows |
+|---|---|---|---|
+| No faults | 184 s | | 151 s, as the machine's first job |
+| One worker lost | | | 128 s |
+| Two replaced in turn, with the driver | 189 s | 1.03x | 145 s |
+| One at a quarter of its speed | 219 s | 1.19x | 159 s |
+| One with a slow link | | | 162 s |
+| All 16 replaced after SIGTERM | | | 170 s |
+| Every process restarted at 70% | 217 s | 33 s more | 166 s |
+
+The slow worker was found 5 s after the encoding, and its search started 23 s late, against 34 s before. The slow link's started 34 s late: level 1 shares that link with the first copies, in both directions. The restored driver's seed took 1.8 s.
+The baseline is again too slow, although the memory had been touched, so that explanation is incomplete. A second series of 35 million rows had a job without faults beside the others, but the host withheld up to a quarter of the CPU time.
+Three of its six jobs exceeded our limit of 330 s, one of them without faults, and the others took 262 to 303 s with equal checksums. Whether a slow worker or link costs under 15% is therefore still open; the late starts alone are 12 and 18% of 190 s.
+
 **A wrong baseline.** The first job on a fresh virtual machine took 151 s, and a later one that lost a worker 128 s. We suspect the first touch of its memory. The runs of 30 million rows follow a step that touches it, and the ratios of the others are too low by up to a fifth.

@@ -35,6 +35,20 @@ The two changes were measured only together, and with the earlier curve and a fa
 
 The guarantee is still not unconditional: a pass whose estimate fits, or that has at most 12 pivots, runs to 75% of the timeout, because the whole result is worth more.
 
+### Checked as a user
+
+`keymine profile --max-lhs L` was timed on four cores, and followed by a job with twice that time as its `--timeout`.
+
+| Table | L | The timeout kept level L |
+|---|---|---|
+| `natural` 73019, a million rows | 2, 3, 4 | 3 of 3 |
+| `uniprot`, 60 columns; 223 columns | 5; 3 | 1 of 1; 5 of 6 |
+| `natural` 9102, a million rows, whose whole job takes 19 s | 2; 3; 4 | 4 of 5; **1 of 5**; 1 of 1 |
+
+In the two misses whose traces we read, the estimate fitted, and the main pass ended 2 s before the timeout. The compaction and the listing did not fit the rest, and only level 1 was kept. Starting the low levels of that listing without their delay of 3 s
+did not help, and was reverted; most of the runs of 9102 had it. The rule can hold only if the low levels get half of the time first, which would take the whole result from every job that needs over half of its timeout.
+A cheaper step, not built, is to finish a bounded pass of a few levels before a pass is allowed to use the last quarter. The miss on 223 columns has no trace.
+
 ## A result that fits no disk
 
 Ending a job early needs a lower bound on its result, which must never be wrong. Stochastic enumeration gives an unbiased estimate: it expands the trees of minimal hitting sets one level at a time, and keeps 128 nodes of each.

@@ -1,6 +1,5 @@
 package dev.keymine.engine.shuffle.worker;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import dev.keymine.testsupport.SmallDisk;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,7 +80,8 @@ class StageOutputTest {
       }
       assertThat(disk.freeSpace(data.length).orElseThrow()).isGreaterThan(data.length);
       AtomicInteger evictionCount = new AtomicInteger();
-      disk.setCache(new SharedDisk.Cache(() -> evictionCount.incrementAndGet() < 0, () -> 1L << 30));
+      disk.setCache(
+          new SharedDisk.Cache(() -> evictionCount.incrementAndGet() < 0, () -> 1L << 30));
       disk.freeUnusedSpace(data.length);
       assertThat(evictionCount).hasValue(1);
       assertThat(readSlice(output)).isEqualTo(createExpectedSlice());
