@@ -315,6 +315,32 @@ class MachineLossTest {
     }
   }
 
+  /** The search waits meanwhile, so only a round of the copier gets the malformed reply. */
+  @Test
+  void makesTheCopiesAfterARoundHasThrown() throws IOException {
+    try (LongJobScenario scenario = new LongJobScenario(root, 4)) {
+      Snapshot snapshot = scenario.createSnapshot(table, 1);
+      AtomicInteger replyCount = new AtomicInteger();
+      scenario.delivery =
+          message -> {
+            Object reply = scenario.cluster.network.deliverMessage(message);
+            return reply instanceof SegmentProtocol.StoredSplits splits
+                    && message.sourceId().equals(DRIVER_ID)
+                    && message.targetId().equals(VICTIM_ID)
+                    && replyCount.getAndIncrement() == 0
+                ? new SegmentProtocol.StoredSplits(splits.encodingId(), List.of(Integer.MAX_VALUE))
+                : reply;
+          };
+      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
+      scenario.waitUntilRedundant(snapshot, snapshot.countRows(), 2);
+
+      scenario.destroyWorker(VICTIM_ID);
+      scenario.resumeSearch();
+
+      assertThat(assertExact(job, table)).doesNotContainKey("encodings_replaced");
+    }
+  }
+
   @Test
   void holdsTheJobIfAllCopiesAreDamagedOnDisk() throws IOException {
     try (LongJobScenario scenario = new LongJobScenario(root, 4)) {

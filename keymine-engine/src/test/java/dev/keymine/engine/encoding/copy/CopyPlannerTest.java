@@ -100,6 +100,45 @@ class CopyPlannerTest {
     assertThat(completeCopies()).hasSize(2 * 16);
   }
 
+  /** The routes fail as soon as the planner asks for a speed. */
+  @Test
+  void ignoresRoutesThatFailDuringAPlan() {
+    addShardWorkers(4);
+    Set<Route> failedRoutes = new HashSet<>();
+    CopyPlanner planner =
+        new CopyPlanner(
+            createInventory(),
+            List.of(),
+            failedRoutes,
+            _ -> {
+              failedRoutes.addAll(listRoutes());
+              return 1;
+            });
+
+    assertThat(planner.planCopies()).hasSize(64).isEqualTo(createPlanner(List.of()).planCopies());
+    assertThat(failedRoutes).isNotEmpty();
+  }
+
+  @Test
+  void readsEachSpeedOnceForAPlan() {
+    addShardWorkers(4);
+    completeCopies();
+    addEmptyWorkers("new");
+    List<String> workerIds = new ArrayList<>();
+    CopyPlanner planner =
+        new CopyPlanner(
+            createInventory(),
+            List.of(),
+            Set.of(),
+            workerId -> {
+              workerIds.add(workerId);
+              return 1;
+            });
+
+    assertThat(planner.planCopies()).isNotEmpty();
+    assertThat(workerIds).isNotEmpty().doesNotHaveDuplicates();
+  }
+
   @Test
   void givesANewWorkerItsShareOfTheRowsToSend() {
     addShardWorkers(7);
@@ -173,14 +212,16 @@ class CopyPlannerTest {
   }
 
   private CopyPlanner createPlanner(List<Copy> pendingCopies) {
-    Set<Route> failedRoutes = new HashSet<>();
-    for (String sourceId : splitIdsByWorker.keySet()) {
-      splitIdsByWorker
-          .keySet()
-          .forEach(targetId -> failedRoutes.add(new Route(sourceId, targetId)));
-    }
+    Set<Route> failedRoutes = new HashSet<>(listRoutes());
     failedRoutes.removeIf(isUsable);
     return new CopyPlanner(createInventory(), pendingCopies, failedRoutes, _ -> 1);
+  }
+
+  private List<Route> listRoutes() {
+    Set<String> workerIds = splitIdsByWorker.keySet();
+    return workerIds.stream()
+        .flatMap(sourceId -> workerIds.stream().map(targetId -> new Route(sourceId, targetId)))
+        .toList();
   }
 
   private SplitInventory createInventory(String... lostIds) {
