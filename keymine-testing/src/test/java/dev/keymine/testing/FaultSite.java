@@ -22,6 +22,11 @@ interface FaultSite {
     return true;
   }
 
+  /** Returns what delivers the messages of {@code cluster} that get no fault. */
+  default FaultyNetwork.Interceptor createDelivery(FaultyCluster cluster) {
+    return cluster.network::deliverMessage;
+  }
+
   default Routing getRouting() {
     return Routing.DIRECT;
   }

@@ -13,6 +13,7 @@ final class FaultTrigger implements Interceptor {
   private final FaultSite point;
   private final String workerId;
   private final Interceptor fault;
+  private final Interceptor delivery;
   private final AtomicInteger remainingCount;
   private volatile @Nullable StreamPlan lastStream;
 
@@ -22,6 +23,7 @@ final class FaultTrigger implements Interceptor {
     this.point = point;
     this.workerId = workerId;
     this.fault = fault;
+    delivery = point.createDelivery(cluster);
     remainingCount = new AtomicInteger(skipCount + 1);
   }
 
@@ -60,6 +62,6 @@ final class FaultTrigger implements Interceptor {
                 isRuleCount ? "rules" : FaultPoint.describeStage(phase, lastStream));
     return matches && remainingCount.decrementAndGet() == 0
         ? fault.interceptMessage(message)
-        : cluster.network.deliverMessage(message);
+        : delivery.interceptMessage(message);
   }
 }

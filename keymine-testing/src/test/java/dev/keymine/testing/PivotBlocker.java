@@ -4,6 +4,9 @@ import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.testing.FaultyNetwork.Message;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.Arrays;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Makes a background pass end before the main pass. The first round of the pivots reports so much
@@ -14,9 +17,17 @@ final class PivotBlocker implements FaultyNetwork.Interceptor {
 
   private final FaultyCluster cluster;
   private final BooleanSupplier hasPassEnded;
+  private final IntPredicate blocksPivot;
+  private final CopyOnWriteArrayList<String> pivotKeys = new CopyOnWriteArrayList<>();
   private final AtomicBoolean hasReportedWork = new AtomicBoolean();
 
   PivotBlocker(FaultyCluster cluster, BooleanSupplier hasPassEnded) {
+    this(cluster, hasPassEnded, _ -> true);
+  }
+
+  /** {@code blocksPivot} gets the index of a pivot in the order of the first rounds. */
+  PivotBlocker(FaultyCluster cluster, BooleanSupplier hasPassEnded, IntPredicate blocksPivot) {
+    this.blocksPivot = blocksPivot;
     this.cluster = cluster;
     this.hasPassEnded = hasPassEnded;
   }
@@ -25,6 +36,8 @@ final class PivotBlocker implements FaultyNetwork.Interceptor {
   public Object interceptMessage(Message message) {
     Object reply = cluster.network.deliverMessage(message);
     if (reply instanceof ValidateRows.Reply round && cluster.getCounter("bands") > 0) {
+      String pivotKey = Arrays.toString(((ValidateRows) message.request()).input().key().columnIndexes());
+      pivotKeys.addIfAbsent(pivotKey);
       if (!hasReportedWork.getAndSet(true)) {
         return new ValidateRows.Reply(
             round.reports(),
@@ -33,7 +46,9 @@ final class PivotBlocker implements FaultyNetwork.Interceptor {
             round.newSetCount(),
             round.fetch());
       }
-      FaultyCluster.waitUntil("the background pass has ended", hasPassEnded);
+      if (blocksPivot.test(pivotKeys.indexOf(pivotKey))) {
+        FaultyCluster.waitUntil("the background pass has ended", hasPassEnded);
+      }
     }
     return reply;
   }

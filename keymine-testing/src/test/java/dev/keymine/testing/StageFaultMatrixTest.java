@@ -52,8 +52,14 @@ class StageFaultMatrixTest {
   /** Background requests depend on timing, so a job may end before it has reached its site. */
   private static final int MAX_JOB_COUNT = 12;
 
-  /** It is bounded, since the routes of a background pass can wait for the pivots. */
+  /** It spreads the tasks of the pivots over the steps of a background pass. */
   private static final Duration PIVOT_TASK_DELAY = Duration.ofMillis(50);
+
+  /**
+   * This pivot waits for the end of a background pass, while the earlier ones can finish. It stops
+   * in its slow start, and so leaves the reducers' slots to the other stages.
+   */
+  private static final int BLOCKED_PIVOT_INDEX = 2;
 
   private static final Pattern SEARCH_REQUEST =
       Pattern.compile("engine\\.(cover|result|search|shuffle)\\.|SegmentProtocol");
@@ -122,6 +128,14 @@ class StageFaultMatrixTest {
     }
 
     /** The pivots of a small table would end before a background pass has sent its requests. */
+    @Override
+    public FaultyNetwork.Interceptor createDelivery(FaultyCluster cluster) {
+      return workload == Workload.BACKGROUND_PASS
+          ? new PivotBlocker(
+              cluster, () -> !runsBackgroundPass(cluster), index -> index == BLOCKED_PIVOT_INDEX)
+          : FaultSite.super.createDelivery(cluster);
+    }
+
     @Override
     public boolean prepareMessage(FaultyCluster cluster, Request<?> request) {
       if (workload != Workload.BACKGROUND_PASS) {
