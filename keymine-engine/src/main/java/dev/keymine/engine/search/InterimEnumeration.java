@@ -1,6 +1,5 @@
 package dev.keymine.engine.search;
 
-import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
@@ -50,8 +49,7 @@ final class InterimEnumeration implements AutoCloseable {
   }
 
   /**
-   * Returns the items that complete {@code output}. Meanwhile, and after finding that those do not
-   * fit, passes the low levels above {@code stored} to {@code listener}. The compacted cover must
+   * Returns the items that complete {@code output}. Meanwhile, passes the low levels above {@code stored} to {@code listener}. The compacted cover must
    * not change.
    */
   static StoredLevels enumerateLevels(
@@ -60,20 +58,27 @@ final class InterimEnumeration implements AutoCloseable {
       StoredLevels stored,
       EnumerationOutput output,
       Consumer<StoredLevels> listener) {
-    InterimEnumeration interim =
-        new InterimEnumeration(session, state, stored, output.getMaxLevel(), listener);
-    try (interim) {
+    try (InterimEnumeration interim =
+        new InterimEnumeration(session, state, stored, output.getMaxLevel(), listener)) {
       // A second copy of a large cover would not fit the workers.
       if (state.canUnpackCover()) {
         Duration delay = MIN_DELAY.plus(DELAY_PER_SET.multipliedBy(state.cover.countSets()));
         interim.executor.execute(() -> interim.enumerateLowLevels(delay));
       }
       return StoredLevels.enumerateItems(session, state.space, state.cover, output);
-    } catch (KeymineException e) {
-      if (e.getCode() == ErrorCode.MEMORY_EXHAUSTED || e.getCode() == ErrorCode.DISK_FULL) {
-        interim.enumerateLowLevels(Duration.ZERO);
-      }
-      throw e;
+    }
+  }
+
+  /** Passes the low levels above {@code stored} and below {@code failedLevel} to {@code listener}. */
+  static void enumerateAfterFailure(
+      ClusterSession session,
+      SearchState state,
+      StoredLevels stored,
+      int failedLevel,
+      Consumer<StoredLevels> listener) {
+    try (InterimEnumeration interim =
+        new InterimEnumeration(session, state, stored, failedLevel, listener)) {
+      interim.enumerateLowLevels(Duration.ZERO);
     }
   }
 

@@ -1,10 +1,13 @@
 package dev.keymine.engine.search;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.search.state.ResultTooLargeException;
 import dev.keymine.engine.search.state.SearchState;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,7 @@ final class LevelLister {
   /** That of the running listing. */
   private volatile @Nullable ListingForecast forecast;
 
+  /** The most levels that the running or last listing has. */
   private volatile @Nullable StoredLevels listed;
 
   /** The estimated left-hand sides of the first listing that was too large, or 0. */
@@ -52,11 +56,21 @@ final class LevelLister {
     }
     TimeoutPolicy limit = isSingleLevel ? null : timeout;
     forecast = null;
-    if (Deadlines.runUntilDeadline(
-        () -> mustGiveWay(limit) ? 0 : Long.MAX_VALUE,
-        () ->
-            enumerateLevels(state, stored, level, () -> limit != null && limit.isUnderReview()))) {
-      return listed;
+    listed = stored;
+    try {
+      if (Deadlines.runUntilDeadline(
+          () -> mustGiveWay(limit) ? 0 : Long.MAX_VALUE,
+          () ->
+              enumerateLevels(state, stored, level, () -> limit != null && limit.isUnderReview()))) {
+        return listed;
+      }
+    } catch (KeymineException e) {
+      // Outside the deadline, since the forecast of the failed listing must not interrupt these.
+      if (e.getCode() == ErrorCode.MEMORY_EXHAUSTED || e.getCode() == ErrorCode.DISK_FULL) {
+        InterimEnumeration.enumerateAfterFailure(
+            session, state, Objects.requireNonNull(listed), level, interimListener);
+      }
+      throw e;
     }
     ListingForecast last = forecast;
     if (last != null && last.isTooLarge() && !hasOversizedResult()) {
@@ -107,9 +121,14 @@ final class LevelLister {
                   new ListingForecast(session, state, output, needsEstimate)) {
                 forecast = started;
                 return InterimEnumeration.enumerateLevels(
-                    session, state, stored, output, interimListener);
+                    session, state, stored, output, this::recordInterimLevels);
               }
             });
     forecast = null;
+  }
+
+  private void recordInterimLevels(StoredLevels levels) {
+    listed = levels;
+    interimListener.accept(levels);
   }
 }
