@@ -5,6 +5,7 @@ import static dev.keymine.testing.FaultyCluster.createTag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.driver.SearchConfig;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -180,6 +182,38 @@ class OversizedSearchTest {
   @Test
   void dropsTheSetsOfTheCheckpointIfItsFirstPassIsASingleLevel() throws IOException {
     assertResumedJobKeepsLevels(MAX_SET_COUNT, /* maxLhs= */ 3);
+  }
+
+  /**
+   * The checkpoint claims a level that single levels do not reach. The first pivots overflow the
+   * memory while it is being listed.
+   */
+  @Test
+  void keepsTheRestoredLevelIfThePivotsOverflowDuringItsListing() throws IOException {
+    int restoredLevel = 5;
+    RandomTable table = RandomTable.createUniform(new SplittableRandom(1), 21, 40, 3);
+    startCluster(table, SMALL_DRIVER);
+    saveCheckpoint(table, createUnmergedSpace(table.columnCount()), MAX_SET_COUNT, restoredLevel);
+    AtomicBoolean hasDelayed = new AtomicBoolean();
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof ResultRequests.EnumerateRegion
+          && !hasDelayed.getAndSet(true)) {
+        Futures.sleep(Duration.ofSeconds(3));
+      }
+      return cluster.network.deliverMessage(message);
+    });
+    SearchConfig config =
+        SearchConfig.builder()
+            .setShuffleMode(SearchConfig.ShuffleMode.WIDE)
+            .setMaxRegionItemCount(16)
+            .setStragglerMargin(Duration.ofDays(1))
+            .build();
+
+    JobOutcome outcome = cluster.runJob(DRIVER_ID, createTag("resumed", 2), snapshot, 0, config);
+
+    assertThat(outcome.statistics().counters()).containsEntry("checkpoints_restored", 1L);
+    assertThat(outcome.formatPartialReason()).isEqualTo("result_too_large");
+    assertThat(outcome.result().checkedLevel()).isEqualTo(restoredLevel);
   }
 
   /** Compares a job that resumes from {@code setCount} agree sets with one that has no fault. */

@@ -53,6 +53,9 @@ final class BackgroundPass implements AutoCloseable {
   /** Whether the pass has ended without its levels. */
   private volatile boolean failed;
 
+  /** Whether the levels of the pass are finished, so that only their listing is left. */
+  private volatile boolean listing;
+
   private volatile boolean stopping;
   private volatile @Nullable Throwable failure;
 
@@ -115,7 +118,15 @@ final class BackgroundPass implements AutoCloseable {
 
   /** Starts to list the levels up to {@code level}, which an earlier driver has finished. */
   void startListing(int level) {
+    listing = true;
     task = new BackgroundTask<>(() -> runPass(() -> listLevels(level)));
+  }
+
+  /** Waits for the end of the pass if its levels are finished. */
+  void awaitListing() {
+    if (task != null && listing) {
+      var _ = task.awaitResult();
+    }
   }
 
   /** Waits until the interrupted pass has ended, and throws any failure that ends the job. */
@@ -152,6 +163,7 @@ final class BackgroundPass implements AutoCloseable {
         return false;
       }
       state.addPackedSets(collectNewSets(fork), /* compacted= */ false);
+      listing = true;
       state.updateFinished(finished -> finished.addLevel(level));
       return listLevels(level);
     }

@@ -340,10 +340,16 @@ final class LatticeSearch implements AutoCloseable {
             singleLevelReason == null
                 ? planner.planPass(checkedLevel, work, background.isUsable())
                 : planner.planBoundedPass(nextLevel, singleLevelReason);
-        if (timeout == null || pass.level() == singleLevel) {
-          searchPass(pass, regions, background);
-        } else {
-          runWithinTimeout(pass, regions, background, timeout, costs);
+        try {
+          if (timeout == null || pass.level() == singleLevel) {
+            searchPass(pass, regions, background);
+          } else {
+            runWithinTimeout(pass, regions, background, timeout, costs);
+          }
+        } catch (ResultTooLargeException e) {
+          // Single levels start from level 1, and may not reach the finished ones again.
+          background.awaitListing();
+          throw e;
         }
         if (searchState.finished.level() >= pass.level() || background.hasFailed()) {
           background.stopPass();
