@@ -2,11 +2,11 @@ package dev.keymine.testing;
 
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.testing.FaultyNetwork.Message;
+import java.util.Arrays;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
-import java.util.Arrays;
-import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Makes a background pass end before the main pass. The first round of the pivots reports so much
@@ -36,7 +36,8 @@ final class PivotBlocker implements FaultyNetwork.Interceptor {
   public Object interceptMessage(Message message) {
     Object reply = cluster.network.deliverMessage(message);
     if (reply instanceof ValidateRows.Reply round && cluster.getCounter("bands") > 0) {
-      String pivotKey = Arrays.toString(((ValidateRows) message.request()).input().key().columnIndexes());
+      String pivotKey =
+          Arrays.toString(((ValidateRows) message.request()).input().key().columnIndexes());
       pivotKeys.addIfAbsent(pivotKey);
       if (!hasReportedWork.getAndSet(true)) {
         return new ValidateRows.Reply(

@@ -49,8 +49,8 @@ final class InterimEnumeration implements AutoCloseable {
   }
 
   /**
-   * Returns the items that complete {@code output}. Meanwhile, passes the low levels above {@code stored} to {@code listener}. The compacted cover must
-   * not change.
+   * Returns the items that complete {@code output}. Meanwhile, passes the low levels above {@code
+   * stored} to {@code listener}. The compacted cover must not change.
    */
   static StoredLevels enumerateLevels(
       ClusterSession session,
@@ -69,7 +69,9 @@ final class InterimEnumeration implements AutoCloseable {
     }
   }
 
-  /** Passes the low levels above {@code stored} and below {@code failedLevel} to {@code listener}. */
+  /**
+   * Passes the low levels above {@code stored} and below {@code failedLevel} to {@code listener}.
+   */
   static void enumerateAfterFailure(
       ClusterSession session,
       SearchState state,

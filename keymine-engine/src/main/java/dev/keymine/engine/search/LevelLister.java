@@ -61,7 +61,8 @@ final class LevelLister {
       if (Deadlines.runUntilDeadline(
           () -> mustGiveWay(limit) ? 0 : Long.MAX_VALUE,
           () ->
-              enumerateLevels(state, stored, level, () -> limit != null && limit.isUnderReview()))) {
+              enumerateLevels(
+                  state, stored, level, () -> limit != null && limit.isUnderReview()))) {
         return listed;
       }
     } catch (KeymineException e) {

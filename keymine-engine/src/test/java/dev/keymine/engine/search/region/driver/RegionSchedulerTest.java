@@ -3,6 +3,7 @@ package dev.keymine.engine.search.region.driver;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobProgress;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.ClusterSession;
@@ -10,7 +11,6 @@ import dev.keymine.engine.driver.JobDriver;
 import dev.keymine.engine.driver.JobKind;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobListener;
-import dev.keymine.api.JobProgress;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.WorkerCapacity;
@@ -81,7 +81,14 @@ class RegionSchedulerTest {
         .trackBuckets(progress.task, List.of(), plan)
         .accept(
             new LoadedTask(
-                "worker", 0, plan.streams(), bucket -> bucket == 0, new long[] {1}, new boolean[1], false, 0));
+                "worker",
+                0,
+                plan.streams(),
+                bucket -> bucket == 0,
+                new long[] {1},
+                new boolean[1],
+                false,
+                0));
     endPermits.acquireUninterruptibly();
     return List.of();
   }
@@ -101,7 +108,9 @@ class RegionSchedulerTest {
         job);
   }
 
-  /** Its cover refutes only the left-hand sides of one column, so nearly every column is a pivot. */
+  /**
+   * Its cover refutes only the left-hand sides of one column, so nearly every column is a pivot.
+   */
   private final class PivotJob implements JobKind<Boolean>, JobListener, RegionScheduler.Listener {
     @Override
     public Boolean computeResult(ClusterSession session, JobSpecification specification) {
