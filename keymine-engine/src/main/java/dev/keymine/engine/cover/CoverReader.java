@@ -36,10 +36,10 @@ public final class CoverReader {
   /** The inherited sets of a region are selected again once the cover has grown by this factor. */
   private static final double REFRESH_GROWTH = 1.25;
 
-  /** At least the number of regions that are searched at once. */
+  /** At least the open pivots of a cluster. The regions of cells can exceed it. */
   private static final int CACHED_REGION_COUNT = 12;
 
-  /** The pivots that have cells at the same time. */
+  /** The most pivots with cells that keep their covers. The least recently used one goes first. */
   private static final int MAX_REGION_COVER_COUNT = 8;
 
   private final ClusterSession session;

@@ -106,7 +106,7 @@ public final class Shuffler {
   }
 
   private Shuffler(Shuffler parent) {
-    // Its threads must not read the items that the main pass changes.
+    // Its stages search a fork of the state, which no checkpoint has.
     saveProgress = () -> {};
     session = parent.session;
     speeds = parent.speeds;
