@@ -36,11 +36,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Compares searches of tables with heavy values with the reference. */
 class CellPropertyTest {
-  private static final int WORKER_COUNT = 4;
   private static final int NIGHT_COUNT = 3;
   private static final int MAX_SMALL_ROW_COUNT = 400;
 
   @TempDir Path root;
+  private int workerCount = 4;
 
   /** By counter, the seeds with a job that has it and a shuffle of blocks. */
   private final Map<String, Integer> seedCountsByCounter = new ConcurrentSkipListMap<>();
@@ -63,6 +63,19 @@ class CellPropertyTest {
     assertCounted(30, "block_shuffles", "partner_shuffles", "heavy_splits", "partial_tasks");
     assertCounted(3, "divided_cells", "constant_heavy_parts", "merged_cells", "region_cover_reads");
     assertCounted(3, "new_pair_shuffles", "lost_agree_sets", "checkpoints_restored", "retries");
+  }
+
+  /** A further pivot starts beside a half-finished one only on over 12 workers. */
+  @Test
+  void matchesReferenceOnTwentyWorkers() {
+    workerCount = 20;
+    SeedRunner.checkSeeds(
+        12,
+        root,
+        (random, directory) ->
+            checkNights(
+                random, directory, random.nextInt(40, MAX_SMALL_ROW_COUNT), drawConfig(random)));
+    assertCounted(1, "block_shuffles", "heavy_splits");
   }
 
   @Test
@@ -121,20 +134,20 @@ class CellPropertyTest {
       SplittableRandom random, Path directory, int rowCount, SearchConfig config)
       throws IOException {
     ChangingTable table =
-        new ChangingTable(random, directory, WORKER_COUNT, createTable(random, rowCount));
-    JobOptions options = EngineScenario.drawOptions(random, WORKER_COUNT);
+        new ChangingTable(random, directory, workerCount, createTable(random, rowCount));
+    JobOptions options = EngineScenario.drawOptions(random, workerCount);
     Set<String> counterNames = new HashSet<>();
     try (FaultyCluster cluster =
         new FaultyCluster(
             directory,
-            WORKER_COUNT,
+            workerCount,
             FaultyCluster.Resources.DEFAULT,
             chooseElement(random, Routing.DIRECT, Routing.TWO_HOP),
             chooseElement(random, 4, 8, 64, 64))) {
       for (int night = 0; night < NIGHT_COUNT; night++) {
         Snapshot snapshot = cluster.createSnapshot("night-" + night, table.listShards());
         Fault fault = chooseElement(random, Fault.values());
-        injectFault(cluster.network, fault, random.nextInt(WORKER_COUNT));
+        injectFault(cluster.network, fault, random.nextInt(workerCount));
         JobOutcome outcome =
             NextNightPropertyTest.runDrivers(
                 cluster,

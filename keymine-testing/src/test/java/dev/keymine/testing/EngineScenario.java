@@ -81,7 +81,7 @@ record EngineScenario(
             .setMaxGroupRowCount(
                 minHeavyRowCount <= 16 ? 4 * minHeavyRowCount : defaults.maxGroupRowCount())
             .setMinNearRuleRowCount(sampleRowCount == 8 ? defaults.minNearRuleRowCount() : 0)
-            .setForcesNearRuleRegions(true)
+            .setForcesNearRuleRegions(witnessBudget != 2)
             .setMaxConflictCount(chooseElement(random, 1, 4, defaults.maxConflictCount()))
             .setMinPilotBytes(chooseElement(random, 1L, 256L, defaults.minPilotBytes()))
             .setShortJobWorkPerThread(

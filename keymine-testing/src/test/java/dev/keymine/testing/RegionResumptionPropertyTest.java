@@ -26,10 +26,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Resumes a search from checkpoints in the middle of its pivots, or of a bounded pass. */
 class RegionResumptionPropertyTest {
-  private static final int WORKER_COUNT = 3;
   private static final int RESUMPTION_COUNT = 4;
 
   @TempDir Path root;
+  private int workerCount = 3;
 
   /** By feature, the resumptions that had it. */
   private final Map<String, Integer> countsByFeature = new ConcurrentHashMap<>();
@@ -44,6 +44,16 @@ class RegionResumptionPropertyTest {
     }
   }
 
+  /** A further pivot starts beside a half-finished one only on over 12 workers. */
+  @Test
+  void matchesReferenceOnTwentyWorkers() {
+    workerCount = 20;
+    SeedRunner.checkSeeds(12, root, this::checkResumptions);
+    if (SeedRunner.usesDefaultSeeds()) {
+      assertThat(countsByFeature.get("finished buckets")).isPositive();
+    }
+  }
+
   private void checkResumptions(SplittableRandom random, Path directory) throws IOException {
     int columnCount = random.nextInt(7, 11);
     int rowCount = random.nextInt(60, 200);
@@ -52,9 +62,9 @@ class RegionResumptionPropertyTest {
             ? RandomTable.create(random, columnCount, rowCount)
             : createSkewedTable(random, columnCount, rowCount);
     SearchConfig config = drawConfig(random);
-    JobOptions options = EngineScenario.drawOptions(random, WORKER_COUNT);
+    JobOptions options = EngineScenario.drawOptions(random, workerCount);
     try (FaultyCluster cluster =
-        new FaultyCluster(directory, WORKER_COUNT, FaultyCluster.Resources.DEFAULT)) {
+        new FaultyCluster(directory, workerCount, FaultyCluster.Resources.DEFAULT)) {
       cluster.writeShards(table, 1);
       Snapshot snapshot = cluster.createSnapshot("snapshot");
       CheckpointRecorder recorder = CheckpointRecorder.startRecording(cluster, "job-0");
@@ -72,7 +82,7 @@ class RegionResumptionPropertyTest {
 
         JobOutcome outcome =
             cluster.runJob(
-                getWorkerId(i % WORKER_COUNT), createTag(jobId, i + 1), snapshot, options, config);
+                getWorkerId(i % workerCount), createTag(jobId, i + 1), snapshot, options, config);
 
         assertThat(outcome.statistics().counters()).containsEntry("checkpoints_restored", 1L);
         NextNightPropertyTest.assertMatchesReference(outcome, table, options, jobId);
@@ -113,7 +123,7 @@ class RegionResumptionPropertyTest {
   }
 
   private void dropEncoding(FaultyCluster cluster, Snapshot snapshot) {
-    for (int i = 0; i < WORKER_COUNT; i++) {
+    for (int i = 0; i < workerCount; i++) {
       var _ =
           cluster.network.deliverMessage(
               new Message(getWorkerId(i), getWorkerId(i), new DropSnapshot(snapshot.id())));
