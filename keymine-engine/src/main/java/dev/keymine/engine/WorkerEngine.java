@@ -29,6 +29,7 @@ import dev.keymine.engine.search.level.worker.MinorityRowOperators;
 import dev.keymine.engine.search.ranking.ValueMarker;
 import dev.keymine.engine.search.region.worker.CellMeasurer;
 import dev.keymine.engine.search.region.worker.RegionOperators;
+import dev.keymine.engine.search.region.worker.RetainedStates;
 import dev.keymine.engine.search.witness.worker.WitnessOperators;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.snapshot.SnapshotOperators;
@@ -88,6 +89,8 @@ public final class WorkerEngine implements AutoCloseable {
     new SnapshotOperators(context).registerHandlers(router);
     new ColumnDescriber(context).registerHandlers(router);
     encodings.registerHandlers(router);
+    // Before the shuffles' caches, since an evicted row copy costs every open stage its output.
+    RetainedStates regionStates = new RetainedStates(context.memory());
     ShuffleOperators shuffles = new ShuffleOperators(context, encodings);
     shuffles.registerHandlers(router);
     new FingerprintOperators(context, shuffles).registerHandlers(router);
@@ -98,7 +101,7 @@ public final class WorkerEngine implements AutoCloseable {
     new CountOperators(context, shuffles).registerHandlers(router);
     new ValueMarker(context, shuffles).registerHandlers(router);
     new SampleOperators(context, shuffles).registerHandlers(router);
-    new RegionOperators(context, baselines).registerHandlers(router);
+    new RegionOperators(context, baselines, regionStates).registerHandlers(router);
     new IncrementalOperators(context, shuffles).registerHandlers(router);
     baselines.registerHandlers(router);
     new BaselineOperators(context, baselines).registerHandlers(router);

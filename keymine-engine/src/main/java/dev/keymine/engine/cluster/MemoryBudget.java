@@ -48,6 +48,8 @@ public record MemoryBudget(long totalBytes) {
     ROW_FILTER(256),
     /** The rows in which a holder looks for witnesses. */
     WITNESS_ROWS(4),
+    /** The sets and plans that all reducers keep between their rounds. */
+    RETAINED_REGIONS(3),
     /** The agree sets that a reducer reports in one round. */
     REPORTED_SETS(4),
     /** A range of the cover that is compacted beside tasks. */

@@ -12,44 +12,45 @@ import dev.keymine.kernel.region.RoundTask;
 import dev.keymine.rpc.RequestRouter;
 
 /** Answers {@link ValidateRows}, and the requests that deliver its agree sets. */
-public record RegionOperators(WorkerContext context, BaselineStore baselines) {
+public record RegionOperators(
+    WorkerContext context, BaselineStore baselines, RetainedStates retained) {
 
   public void registerHandlers(RequestRouter router) {
     router.registerAction(
         PublishSets.class,
         request ->
-            openReducer(context, request.tag(), request.feedId())
+            openReducer(request.tag(), request.feedId())
                 .segments
                 .addSegments(request.task(), request.firstIndex(), request.segments()));
     router.register(
         ReadSets.class,
-        request ->
-            openReducer(context, request.tag(), request.feedId()).segments.readPage(request));
+        request -> openReducer(request.tag(), request.feedId()).segments.readPage(request));
     router.register(
         SyncSets.class,
-        request ->
-            openReducer(context, request.tag(), request.position().feedId()).syncSets(request));
+        request -> openReducer(request.tag(), request.position().feedId()).syncSets(request));
     router.register(ValidateRows.class, this::validateRows);
   }
 
   /** Returns the task of a request that a worker has answered, with the sets of its feed. */
   public static RoundTask readTask(WorkerContext context, ValidateRows request) {
-    return openReducer(context, request.tag(), request.position().feedId())
+    return context
+        .jobs()
+        .get(request.tag(), new LeaseKey(request.position().feedId()), RegionReducer.class)
         .readTask(context.getCompute(request.tag()));
   }
 
-  private static RegionReducer openReducer(WorkerContext context, JobTag tag, long feedId) {
+  private RegionReducer openReducer(JobTag tag, long feedId) {
     return context
         .jobs()
         .getOrCreate(
             tag,
             new LeaseKey(feedId),
             RegionReducer.class,
-            () -> new RegionReducer(context, tag, feedId));
+            () -> new RegionReducer(context, retained, tag, feedId));
   }
 
   private ValidateRows.Reply validateRows(ValidateRows request) {
-    RegionReducer reducer = openReducer(context, request.tag(), request.position().feedId());
+    RegionReducer reducer = openReducer(request.tag(), request.position().feedId());
     return new RowValidator(context, baselines, reducer, request).validateRows();
   }
 }

@@ -28,13 +28,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's search of the region of one feed. Its rounds run one at a time, and each keeps the
- * agree sets and the plans of the earlier ones. Thread-safe.
+ * agree sets and the plans of the earlier ones, unless {@link RetainedStates} has evicted them.
+ * Thread-safe.
  */
-final class RegionReducer implements JobRegistry.Resource {
+final class RegionReducer implements JobRegistry.Resource, RetainedStates.Owner {
   final FeedSegments segments;
   private final WorkerContext context;
   private final JobTag tag;
   private final MemoryAccount memory;
+  private final RetainedStates retained;
   private final long sessionId = ThreadLocalRandom.current().nextLong();
   private final Semaphore roundPermit = new Semaphore(1, true);
 
@@ -45,17 +47,15 @@ final class RegionReducer implements JobRegistry.Resource {
   private volatile boolean released;
   private int importedCount;
 
-  /** What {@link #state} has reserved between two rounds. {@link #roundPermit} guards it. */
-  private long retainedBytes;
-
   @GuardedBy("this")
   private final Deque<PackedSets> unacknowledgedReports = new ArrayDeque<>();
 
   @GuardedBy("this")
   private int acknowledgedCount;
 
-  RegionReducer(WorkerContext context, JobTag tag, long feedId) {
+  RegionReducer(WorkerContext context, RetainedStates retained, JobTag tag, long feedId) {
     this.context = context;
+    this.retained = retained;
     this.tag = tag;
     memory = new MemoryAccount(context.getMemory(tag));
     segments = new FeedSegments(context.transport(), tag, feedId, memory);
@@ -115,14 +115,19 @@ final class RegionReducer implements JobRegistry.Resource {
   public void release() {
     released = true;
     memory.close();
+    retained.removeOwner(this);
+  }
+
+  @Override
+  public void dropState() {
+    state = null;
   }
 
   /** After any other than a finished or a partial round, the state is dropped. */
   private RoundResult runRound(
       UnaryOperator<RoundTask> selectTask, long[][] partitions, boolean[] skipped) {
     Compute compute = context.getCompute(tag);
-    memory.release(retainedBytes);
-    retainedBytes = 0;
+    retained.removeOwner(this);
     boolean keepsState = false;
     try {
       RegionState current =
@@ -147,11 +152,13 @@ final class RegionReducer implements JobRegistry.Resource {
       }
       addReport(result.agreeSets());
       keepsState =
-          (result.isFinished() || current.isPartial(task)) && tryRetain(current.countBytes());
+          (result.isFinished() || current.isPartial(task))
+              && retained.tryRetain(this, current.countBytes());
       return result;
     } finally {
-      if (!keepsState) {
-        state = null;
+      if (!keepsState || released) {
+        retained.removeOwner(this);
+        dropState();
       }
     }
   }
@@ -176,16 +183,6 @@ final class RegionReducer implements JobRegistry.Resource {
     if (current != null && !added.isEmpty()) {
       current.addSets(unpackSets(added, compute));
       importedCount += added.size();
-    }
-  }
-
-  private boolean tryRetain(long bytes) {
-    try {
-      memory.reserve(bytes);
-      retainedBytes = bytes;
-      return true;
-    } catch (KeymineException e) {
-      return false;
     }
   }
 
