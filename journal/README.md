@@ -110,6 +110,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [second-source](second-source.md) | A second source for billions of items |
 | | [history-test](history-test.md) | Checking the promises on real processes |
 | | [checks-of-corrections](checks-of-corrections.md) | What independent tests found in the corrections of 0.5.0; the manual and the web page |
+| | [release-check](release-check.md) | The independent check of 0.5.0 under faults |
 | | [test-suites](test-suites.md) | One build, and one JVM for each test class |
 | | [changed-search-tests](changed-search-tests.md) | Verdicts on changed tests of the search and the cache |
 | | [baseline](baseline.md) | The baseline, and the first runs on separate machines |
