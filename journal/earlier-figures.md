@@ -407,3 +407,32 @@ The cycles of each part are its samples in one profile of four of those pivots, 
 | Tree walk | Pair | 33 | 20 | 8 | 494 | 197 |
 | Screening | Pair | 6.9 | 2.5 | 0.7 | 1,685 | 9,778 |
 | Copy into whole bytes | Row | | 250 | 40 | | 5 |
+
+### CPU time of build b1870ff4 against 0.4.0
+
+Build b1870ff4 and release 0.4.0 ran alternately on an idle AMD EPYC VM of 32 cores without AVX-512, several jobs side by side on their own cores. Figures are the CPU seconds of all processes, with each run listed.
+A run was stopped after 340 s. Checksums were equal wherever both builds finished.
+
+```sh
+bin/generate-warehouse --schema-seed SEED --variant natural --format parquet --rows ROWS --shards 8 --output-directory table
+time taskset -c 0-7 bin/keymine profile 'table/*.parquet' --workers 8 --worker-heap 3g --stats stats.json   # 4 million rows
+time KEYMINE_JAVA_OPTIONS=-Xmx30g taskset -c 0-9 bin/keymine profile 'table/*.parquet' --stats stats.json   # 1 million rows
+```
+
+| Seed and rows | Dependencies | 0.4.0 | b1870ff4 | Ratio | Shuffled a row: 0.4.0 | b1870ff4 |
+|---|---|---|---|---|---|---|
+| 9301, 4 million | 447 million | 1,116; 972 | 883; 760 | 1.3 | 3,170 B | 1,280 B |
+| 9302, 4 million | 2,139 million | Stopped at 2,444; 2,480 | 1,931; 1,718 | Over 1.3 | | 1,050 B |
+| 9303, 4 million | | Stopped at 2,534; 2,606 | Stopped at 2,592; 2,648 | Unknown | | |
+| 9304, 4 million | 1,235 million | Stopped at 2,351; 2,495 | 1,387; 1,199 | Over 1.8 | | 1,640 B |
+| 73019, 1 million | 2,764 million | 2,837 | 655 | 4.3 | | |
+| 73025, 1 million | 2,536 million | 2,360 | 1,078 | 2.2 | | |
+| 9220, 1 million | 4,834 million | Stopped at 3,084 | 1,350 | Over 2.2 | | |
+
+The search takes over 88% of each finished run. The first four seeds were new, and the engine was tuned on the last three. On 73025 and 9220, the enumeration takes about 80% of the wall time.
+
+### 1,000 workers with 0.4.0
+
+On one idle machine of 32 cores, `bin/benchmark-workers --workers 1000` profiles 10 million rows in 507 s. A worker's peak RSS has a median of 135 MB (one run).
+With TLS, `generate-warehouse`'s `natural` table of seed 2027 and 100,000 rows takes 623 s there (one run). Its 178 million dependencies do not fit a heap of 36 MB, so the driver's worker had 1 GB.
+Both figures are of release 0.4.0. No build that [gathers](../docs/architecture.md#small-tables) these tables has been timed on 1,000 workers.

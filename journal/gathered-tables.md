@@ -89,6 +89,12 @@ Two more causes showed there:
 - A JVM without C2 spent 7 CPU seconds on trials of the vector kernel, which it cannot win. It now keeps the scalar one.
 - 250 workers enumerated the result of a `natural` table. For their replies to fit the driver, the regions shrank to 31,000 items, and the job ended `out_of_memory` on pools of 31 MiB. The regions now keep their size, and small pools use 40 workers. That completed on pools of 50 MiB.
 
+Build 5e173a54 then ran on [1,000 processes](../docs/performance.md#many-workers). The planted table took 150 s against a target of 120 s: 73 s in `encode`, 50 s in `seed`, 14 s in `search` and 12 s in `rank`.
+It counted 2 retries and 999 gatherers, which suggests three gatherings on 333 workers. The cause of the retries was not recorded.
+
+The natural table took 70 s on equal heaps of 250 MB. Of the workers' 1,638 CPU seconds, the JIT compilers took 737, and the compute threads 108.
+Heaps of 95 MB were tried first, on six workers that shared four loaded cores. All levels did not fit their memory, so the job went level by level, and had levels 0 to 5 when it was stopped after 1,392 CPU seconds.
+
 ## Ten times the rows for each GB
 
 The target of 1.5 times is missed, and nothing was changed for it. These are single runs of `natural` seed 9104 in the model, on a heavily loaded machine.
