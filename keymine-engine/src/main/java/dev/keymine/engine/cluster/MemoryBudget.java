@@ -29,7 +29,9 @@ public record MemoryBudget(long totalBytes) {
     /** The codes of other workers' splits that one job has gathered. */
     GATHERED_SPLITS(4),
 
-    /** The threads that pack one output, unless the fewest exceed it. */
+    /**
+     * The threads that pack one job's outputs, unless two outputs or the fewest threads exceed it.
+     */
     PACK_BUFFERS(12),
 
     /** The outputs of all stages that are not on disk. */

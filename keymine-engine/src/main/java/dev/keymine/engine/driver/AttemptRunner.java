@@ -166,7 +166,11 @@ public final class AttemptRunner {
       }
       prepareRetry.run();
       BACKOFF.sleepBeforeRetry(attemptIndex);
-      failingNanos = waitingForWorkers ? 0 : failingNanos + System.nanoTime() - startNanos;
+      // The first attempt may have waited for other stages for minutes before anything failed.
+      failingNanos =
+          waitingForWorkers || failureCount == 0
+              ? 0
+              : failingNanos + System.nanoTime() - startNanos;
       failureCount = waitingForWorkers ? 0 : failureCount + 1;
     }
   }

@@ -18,8 +18,11 @@ final class Reducer {
   /** One task of a small table keeps about this many threads busy. */
   private static final int THREADS_PER_TASK = 4;
 
-  /** Tasks with up to this share of the capacity keep the cores busy while a large one loads. */
-  private static final double SMALL_TASKS_SHARE = 0.25;
+  /**
+   * One task with up to this share of the capacity keeps the cores busy while a large one loads.
+   * The round of a further one would displace the worker's row copy.
+   */
+  private static final double SMALL_TASK_SHARE = 0.25;
 
   private static final double MIN_MEMORY_FACTOR = 1.0 / 64;
   private static final double MEMORY_RECOVERY_FACTOR = 1.25;
@@ -80,7 +83,7 @@ final class Reducer {
     double capacityBytes = memoryFactor * getCapacityBytes();
     return taskCount == 0
         || taskBytes + bytes <= capacityBytes
-        || taskBytes <= SMALL_TASKS_SHARE * capacityBytes;
+        || (taskCount == 1 && taskBytes <= SMALL_TASK_SHARE * capacityBytes);
   }
 
   void addTask(double bytes) {

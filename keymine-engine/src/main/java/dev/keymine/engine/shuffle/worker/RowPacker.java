@@ -132,11 +132,15 @@ final class RowPacker {
         Math.max(
             threadCount * threadBytes,
             Math.min(threadCount * (threadBytes + chunkBufferBytes), getShareBytes()));
-    try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
-      memory.reserve(reservedBytes + cacheBytes);
-      Futures.runForEach(
-          IntStream.range(0, threadCount).boxed().toList(), threadCount, this::packStreams);
-    }
+    long bufferBytes = reservedBytes + cacheBytes;
+    context
+        .jobs()
+        .getOrCreate(
+            request.tag(),
+            PackLimiter.class,
+            PackLimiter.class,
+            () -> new PackLimiter(getShareBytes()))
+        .runPacking(bufferBytes, () -> runThreads(threadCount, bufferBytes));
     List<PackRows.StreamReceipt> receipts = new ArrayList<>();
     for (StreamState stream : streams) {
       output.setPacker(receipts.size(), stream.packer);
@@ -150,6 +154,14 @@ final class RowPacker {
               stream.conflictFilter != null && stream.conflictFilter.isTruncated()));
     }
     return receipts;
+  }
+
+  private void runThreads(int threadCount, long bufferBytes) {
+    try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
+      memory.reserve(bufferBytes);
+      Futures.runForEach(
+          IntStream.range(0, threadCount).boxed().toList(), threadCount, this::packStreams);
+    }
   }
 
   private long getShareBytes() {

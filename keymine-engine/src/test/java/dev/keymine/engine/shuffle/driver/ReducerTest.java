@@ -31,13 +31,12 @@ class ReducerTest {
     double largeBytes = 1.5 * reducer.getCapacityBytes();
     double smallBytes = reducer.getCapacityBytes() / 10;
     reducer.addTask(smallBytes);
-    reducer.addTask(smallBytes);
-    assertThat(reducer.canHold(largeBytes)).as("beside two small tasks").isTrue();
+    assertThat(reducer.canHold(largeBytes)).as("beside one small task").isTrue();
 
     reducer.addTask(smallBytes);
-    assertThat(reducer.canHold(largeBytes)).as("beside three small tasks").isFalse();
+    assertThat(reducer.canHold(largeBytes)).as("beside two small tasks").isFalse();
 
-    IntStream.range(0, 3).forEach(_ -> reducer.removeTask(smallBytes));
+    IntStream.range(0, 2).forEach(_ -> reducer.removeTask(smallBytes));
     reducer.addTask(largeBytes);
     assertThat(reducer.canHold(smallBytes)).as("beside a large task").isFalse();
   }

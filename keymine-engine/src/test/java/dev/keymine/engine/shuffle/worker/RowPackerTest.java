@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.common.ComputePool;
+import dev.keymine.common.Futures;
 import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.job.JobTag;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,22 +39,46 @@ class RowPackerTest {
   private static final long POOL_BYTES = 48 << 20;
 
   @TempDir Path directory;
+  private final MemoryPool memory = new MemoryPool(POOL_BYTES);
   @AutoClose private final ComputePool computePool = new ComputePool(THREAD_COUNT);
 
   @Test
   void keepsTheThreadsOfManyThreadsWithinTheirShareOfASmallPool() throws IOException {
-    MemoryPool memory = new MemoryPool(POOL_BYTES);
-    WorkerContext context =
-        new WorkerContext(
-            new EngineConfig("worker", THREAD_COUNT, POOL_BYTES, directory, 0, false, Long.SIZE),
-            new InMemoryTransport(),
-            DirectoryDataRoot.createConfined(directory),
-            computePool,
-            memory,
-            new JobRegistry(),
-            new SharedDisk(directory),
-            () -> {},
-            new KernelSelector());
+    ConstantShard shard = new ConstantShard();
+
+    packShard(createContext(), shard);
+
+    long selectionBytes =
+        (long) shard.codeBuffers.size() * CHUNK_ROW_COUNT * RowSelection.BYTES_PER_ROW;
+    assertThat(memory.takePeakBytes()).isBetween(selectionBytes, POOL_BYTES / 12);
+    assertThat(memory.getReservedBytes()).isZero();
+  }
+
+  /** The buffers of all these stages together are five times the pool. */
+  @Test
+  void packsManyStagesOfAJobWithinTwoShares() throws IOException {
+    WorkerContext context = createContext();
+
+    Futures.runForEach(
+        IntStream.range(0, 64).boxed().toList(), 64, _ -> packShard(context, new ConstantShard()));
+
+    assertThat(memory.takePeakBytes()).isLessThanOrEqualTo(POOL_BYTES / 6);
+  }
+
+  private WorkerContext createContext() throws IOException {
+    return new WorkerContext(
+        new EngineConfig("worker", THREAD_COUNT, POOL_BYTES, directory, 0, false, Long.SIZE),
+        new InMemoryTransport(),
+        DirectoryDataRoot.createConfined(directory),
+        computePool,
+        memory,
+        new JobRegistry(),
+        new SharedDisk(directory),
+        () -> {},
+        new KernelSelector());
+  }
+
+  private static void packShard(WorkerContext context, ConstantShard shard) {
     int[] columnIndexes = {0};
     int[] codeBits = {8};
     StreamPlan stream =
@@ -73,7 +99,6 @@ class RowPackerTest {
             new short[1],
             1,
             /* rowLayout= */ null);
-    ConstantShard shard = new ConstantShard();
 
     // The output's memory is apart, so that the pool's peak is that of the buffers.
     StageOutput output =
@@ -87,10 +112,6 @@ class RowPackerTest {
 
     assertThat(receipts.getFirst().recordCounts())
         .containsExactly((long) CHUNK_COUNT * CHUNK_ROW_COUNT);
-    long selectionBytes =
-        (long) shard.codeBuffers.size() * CHUNK_ROW_COUNT * RowSelection.BYTES_PER_ROW;
-    assertThat(memory.takePeakBytes()).isBetween(selectionBytes, POOL_BYTES / 12);
-    assertThat(memory.getReservedBytes()).isZero();
   }
 
   private static final class ConstantShard implements EncodedShard {
