@@ -408,7 +408,7 @@ The cycles of each part are its samples in one profile of four of those pivots, 
 | Screening | Pair | 6.9 | 2.5 | 0.7 | 1,685 | 9,778 |
 | Copy into whole bytes | Row | | 250 | 40 | | 5 |
 
-### CPU time of build b1870ff4 against 0.4.0
+## CPU time of build b1870ff4 against 0.4.0
 
 Build b1870ff4 and release 0.4.0 ran alternately on an idle AMD EPYC VM of 32 cores without AVX-512, several jobs side by side on their own cores. Figures are the CPU seconds of all processes, with each run listed.
 A run was stopped after 340 s. Checksums were equal wherever both builds finished.
@@ -431,7 +431,7 @@ time KEYMINE_JAVA_OPTIONS=-Xmx30g taskset -c 0-9 bin/keymine profile 'table/*.pa
 
 The search takes over 88% of each finished run. The first four seeds were new, and the engine was tuned on the last three. On 73025 and 9220, the enumeration takes about 80% of the wall time.
 
-### 1,000 workers with 0.4.0
+## 1,000 workers with 0.4.0
 
 On one idle machine of 32 cores, `bin/benchmark-workers --workers 1000` profiles 10 million rows in 507 s. A worker's peak RSS has a median of 135 MB (one run).
 With TLS, `generate-warehouse`'s `natural` table of seed 2027 and 100,000 rows takes 623 s there (one run). Its 178 million dependencies do not fit a heap of 36 MB, so the driver's worker had 1 GB.

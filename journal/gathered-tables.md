@@ -113,6 +113,9 @@ which is 1.6 MB there, and is replaced when it exceeds that. Rounds were also re
 So the agree sets set the cost, and they grow far more slowly than the rows: a table of full size may suffer less. Next: let a round's plans borrow free memory, and run fewer regions at once when their sets fill the pool.
 Runs with one and two regions at once were made, but the machine's load made them unusable.
 
+On [an idle machine with 16 million rows](../docs/performance.md#small-heaps), a quarter of the heap cost 1.3 times the time. A tenth finished within neither timeout, before or after the eviction of idle sets and plans (bf94e6cc).
+The workers had used 3,239 and 2,014 CPU seconds by then, against about 1,000 for a whole job with the full heap. Their progress was not recorded.
+
 ## Narrow shuffles stay in waves
 
 They were to become stages, and did not, by reasoning only:
