@@ -74,6 +74,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [time-at-full-size](time-at-full-size.md) | Where the time goes on 200 machines, by phase, beside the limits |
 | | [sibling-cells](sibling-cells.md) | Cells that share their scans, stages and selections |
 | | [idle-workers](idle-workers.md) | Group commit, compaction during the search, and the order of stages |
+| | [memory-of-many-stages](memory-of-many-stages.md) | Why the main job ran out of memory, and the limit on concurrent packings |
 | | [failure-detection](failure-detection.md) | Telling a busy link from a failed worker |
 | | [raft-transport](raft-transport.md) | Ratis over the node transport |
 | | [rejoin-guard](rejoin-guard.md) | Rejoining with an empty or old disk |

@@ -105,6 +105,31 @@ Real links and machines of unequal speed decide these questions. The table is 64
 | Why were there eleven full counts before the pivots? | Eight were [false keys](real-rules.md) |
 | Does the workers' limited inlining slow a long job? | No. Half of the workers had the compiler's defaults in one run, and the other half in the next. With them, a worker took 0.98 times the tasks, with a standard error of 0.03 |
 
-## Questions for release 0.5.0
+## Release 0.5.0
 
-What do the main job and the hard seed 73019 take on 32 machines, and is a new seed's result right by separate code? If the main job needs under 600 s there, what does it take on 200, where the cells' changes have not run?
+The questions were what the main job and the hard seed 73019 take on 32 machines, and whether separate code confirms a new seed's result. The main job then needed 418 s, so we asked what it takes on 200.
+[The manual](../docs/performance.md#the-main-job) has the totals. **The first two runs at full size [ran out of memory](memory-of-many-stages.md)**, and the third took 607 s, with build 8f19918e and three coordinators.
+
+| Phase | Start | 50% | 90% | Last | End | Computing | Sending | Host | Disk | Sets | Rows | Serial | No task | MB/s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Snapshot | 0 | 9 | 10 | 12 | 12 | 64% | 4% | 2% | 0% | | | | 30% | 0 |
+| Encode | 12 | 38 | 40 | 40 | 40 | 33% | 19% | 5% | 0% | | | | 43% | 61 |
+| Seed, level 1 | 40 | 65 | 66 | 66 | 66 | 25% | 28% | 7% | 1% | | | | 39% | 100 |
+| Probes, rules, pilots and the first pivots | 66 | 150 | 150 | 150 | 150 | 53% | 15% | 6% | 0% | 0% | 6% | 2% | 17% | 51 |
+| Routes of levels 2 to 4 | 150 | 236 | 236 | 236 | 236 | 67% | 19% | 8% | 0% | 0% | 4% | 1% | 0% | 81 |
+| Pivots and cells | 236 | 509 | 510 | 510 | 510 | 73% | 13% | 6% | 0% | 0% | 4% | 2% | 1% | 38 |
+| The last pivots and cells | 510 | 546 | 550 | 564 | 564 | 44% | 11% | 4% | 0% | 1% | 8% | 12% | 20% | 35 |
+| Enumerate, rank | 564 | 573 | 574 | 574 | 574 | 11% | 4% | 3% | 0% | | | | 83% | 5 |
+| Store | 574 | | | | 607 | | | | | | | | 100% | 0 |
+
+Its 105,000 tasks took 1.7 s in the median, 11.6 s at the slowest 1%, and at most 73 s. No stage was retried. By those shares, its work on busy cores would take about 460 s.
+
+| What stands in the way | Seconds | Next step |
+|---|---|---|
+| Storing the result, while all workers idle. With one coordinator, 630 MB took 5 s | 33 | The followers copy it only once the leader has all of it. Let them read it as it arrives. This alone would pass 600 s |
+| The last cells, on cores that are 40% idle | 54 | Divide the largest tasks |
+| The steps before the search, on cores that are 40% idle | 66 | Each waits for the slowest machine |
+| Levels 0 to 4, at 236 s against a target of 150 | | The first route's trial ended 90 s after the start of the search. The routes then need about 70 s of all cores |
+| The pivots | 274 | [The kernel](kernel-on-real-workers.md) is 2 to 5 times from its roofline, and no part dominates |
+
+We did not run a new seed with a destroyed machine at that size.
