@@ -11,7 +11,7 @@ import java.util.concurrent.Semaphore;
 final class PackLimiter implements JobRegistry.Resource {
   private static final int PERMIT_COUNT = 1024;
 
-  /** Two packings always run at once, so that a short one need not wait for a long one. */
+  /** Two packings may always run at once, however small the pool is. */
   private static final int MAX_PERMITS_PER_PACKING = PERMIT_COUNT / 2;
 
   private final long limitBytes;
