@@ -3,7 +3,9 @@
 **Problem.** Moved work, spilled rows, partial records, restored progress, reuse between nights, database snapshots and real rules each had tests, but few jobs combined them under faults.
 Two testers, both models that wrote none of the code, listed the promises and checked recorded requests against them.
 
-**Result.** No result was wrong or lost in 3,561 jobs under 668 faults, on builds 5e173a54 and 0b5249f7. Later commits were not checked. Of those, bf94e6cc changes how reducers keep and evict their state.
+**Result.** No result was wrong or lost in 3,561 jobs under 668 faults, on builds 5e173a54 and 0b5249f7. After [the last fixes](memory-of-many-stages.md), the testers' script ran again on 8f19918e, which has the release's code.
+It recorded 20,848 requests, 1,898 jobs and 110 faults in the combined check, and 37,205 events, 604 jobs and 70 faults in the history test. Every promise held, and every pair of the nine paths occurred under a fault.
+One job exceeded the limit of 300 s, and then completed under its 15th driver. The sections below describe the two earlier builds.
 
 ## Method
 

@@ -30,18 +30,18 @@ class ReducerTest {
   void takesALargeTaskBesideSmallOnesOnly() {
     double largeBytes = 1.5 * reducer.getCapacityBytes();
     double smallBytes = reducer.getCapacityBytes() / 5;
-reducer.addTask(1.5 * smallBytes);
-assertThat(reducer.canHold(largeBytes)).as("beside a medium task").isFalse();
+    reducer.addTask(1.5 * smallBytes);
+    assertThat(reducer.canHold(largeBytes)).as("beside a medium task").isFalse();
 
-reducer.removeTask(1.5 * smallBytes);
-reducer.addTask(smallBytes);
+    reducer.removeTask(1.5 * smallBytes);
+    reducer.addTask(smallBytes);
     assertThat(reducer.canHold(largeBytes)).as("beside one small task").isTrue();
 
-reducer.addTask(smallBytes / 10);
-assertThat(reducer.canHold(largeBytes)).as("beside two small tasks").isFalse();
+    reducer.addTask(smallBytes / 10);
+    assertThat(reducer.canHold(largeBytes)).as("beside two small tasks").isFalse();
 
-reducer.removeTask(smallBytes / 10);
-reducer.removeTask(smallBytes);
+    reducer.removeTask(smallBytes / 10);
+    reducer.removeTask(smallBytes);
     reducer.addTask(largeBytes);
     assertThat(reducer.canHold(smallBytes)).as("beside a large task").isFalse();
   }
