@@ -72,6 +72,7 @@ final class SocketTransportTest {
   private final CompletableFuture<Acknowledgement> release = new CompletableFuture<>();
 
   private volatile boolean reportsAlive;
+  private Duration idleTimeout = Duration.ofSeconds(2);
 
   record Echo(TestTag tag, long[] values) implements Request<long[]> {}
 
@@ -298,6 +299,8 @@ final class SocketTransportTest {
   @CsvSource({"true, true, 4000", "true, false, 1000", "false, true, 1000"})
   void waitsLongerOnlyUnderLoadForAPeerThatTheLeaderHears(
       boolean isLoaded, boolean isReportedAlive, int expectedMillis) throws IOException {
+    // The server would otherwise close its silent connection after 4000 ms too.
+    idleTimeout = Duration.ofSeconds(60);
     TcpProxy proxy = startProxiedServer(false);
     reportsAlive = isReportedAlive;
     SocketTransport client = startNode("client");
@@ -552,8 +555,7 @@ final class SocketTransportTest {
 
   private SocketTransport startNode(NodeIdentity node, Path cluster, boolean tls) {
     String nodeId = node.id();
-    TransportConfig config =
-        new TransportConfig(nodeId, ANY_PORT, SILENCE_TIMEOUT, Duration.ofSeconds(2));
+    TransportConfig config = new TransportConfig(nodeId, ANY_PORT, SILENCE_TIMEOUT, idleTimeout);
     SocketTransport transport =
         SocketTransport.start(
             config,
