@@ -2,8 +2,8 @@ package dev.keymine.engine.encoding.dictionary;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
-import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.common.SerialTaskQueue;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.LookupMode;
@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,8 +38,8 @@ public final class DictionaryPartitions {
 
   /** Guarded by itself. */
   private final class Partition {
-    /** Requests wait here, so that no compute thread waits for the lock. */
-    final Semaphore admission = new Semaphore(1, true);
+    /** Every shard sends a request, and none of them may block a compute thread on the lock. */
+    final SerialTaskQueue requests = bufferPool.createSerialQueue();
 
     final DictionaryTable table = new DictionaryTable(memory::reserve);
 
@@ -67,7 +66,7 @@ public final class DictionaryPartitions {
   }
 
   /**
-   * In one compute task, adds the values of {@code loadValues} to a partition, and passes their
+   * On a compute thread, adds the values of {@code loadValues} to a partition, and passes their
    * indexes to {@code createResult}. With a {@code savedLineage} it is the saved partition.
    */
   public <T> T addValues(
@@ -106,12 +105,11 @@ public final class DictionaryPartitions {
             return createResult.apply(indexes, buffers);
           }
         };
-    return Futures.callWithPermits(
-        partition.admission,
-        1,
-        () ->
-            MemoryAccount.retryWhileExhausted(
-                () -> bufferPool.callOnComputeThread(valueBytes, task)));
+    return MemoryAccount.retryWhileExhausted(() -> {
+      try (var _ = bufferPool.admitValues(valueBytes)) {
+        return partition.requests.call(() -> bufferPool.callWithBuffers(task));
+      }
+    });
   }
 
   private int[] addToTable(Partition partition, LookupBuffers buffers) {

@@ -2,6 +2,7 @@ package dev.keymine.engine.encoding.values;
 
 import dev.keymine.common.BufferLimiter;
 import dev.keymine.common.Compute;
+import dev.keymine.common.SerialTaskQueue;
 import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
 import java.util.Deque;
@@ -58,6 +59,10 @@ public final class LookupBuffers {
       try (var _ = admitValues(valueBytes)) {
         return callOnComputeThread(task);
       }
+    }
+
+    public SerialTaskQueue createSerialQueue() {
+      return new SerialTaskQueue(compute);
     }
 
     /** Waits for memory for the copies of {@code valueBytes}. Not for compute threads. */
