@@ -24,10 +24,7 @@
 
 **Cause.** Both come from the guard against an omitted unfinished partition. The first is in `LocalListing.listUnfinishedPartitions`. In the second, `GlobExpander` and `SegmentGlob.matchesDirectory` inspect every parent of the last segment.
 
-**Fix.** If every pattern fixes the files' name, a `_temporary` is ignored where its directory is no partition and has no shard on any worker, and the job has no file of that name.
-The first refusal stays: a shell's expansion of `t/*/a.csv` passes the same paths.
-
-**Test.** `FileSetTest.ignoresAnUnfinishedJobWhoseFilesTheGlobCannotMatch`, and two rows of `refusesAnIncompleteOrDoubledTable`.
+**Both refusals stay.** A shell's expansion of `t/*/a.csv` passes the same paths as the first. An exception for the second caused [a wrong answer](bug-w146-job-without-files-ignored.md), and was removed.
 
 ## X108: an emptied local cluster does not declare its size
 

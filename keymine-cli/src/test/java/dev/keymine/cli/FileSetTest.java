@@ -152,6 +152,8 @@ class FileSetTest {
           a.csv .b.txt                                                    |        |.b.txt
           east/a.csv .net/a.txt                                           |        |.net/a.txt
           east/t.csv west/_temporary/0/t.csv                              |*/t.csv |west/_temporary
+          east/r-0 west/_temporary/0/r-1                                  |*/r-0   |west/_temporary
+          east/t.csv west/_temporary/0/t.csv.tmp                          |*/t.csv |west/_temporary
           east/t/a.csv _temporary/0/west/t/a.csv                          |*/t     |_temporary
           north _unknown                                                  |        |_unknown
           a.csv _unknown/000000_0                                         |        |_unknown/000000_0
@@ -462,13 +464,6 @@ class FileSetTest {
       strings = {"a.csv b.csv _header.txt:id\\n", "000000_0 000001_0 _20270110_log:loaded\\n"})
   void ignoresAHiddenFileWithoutRows(String layout) throws IOException {
     checkLocally(List.of(writeTable(layout))).assertSuccess();
-  }
-
-  @Test
-  void ignoresAnUnfinishedJobWhoseFilesTheGlobCannotMatch() throws IOException {
-    String table = writeTable("d1/orders.csv d2/orders.csv spark_out/_temporary/0/part-00000.csv");
-    readEverywhere(table, "*/orders.csv", "--expect-shards=2")
-        .forEach(CommandResult::assertSuccess);
   }
 
   @Test

@@ -229,11 +229,7 @@ final class DirectoryInspector {
     Collection<String> names = namesByDirectory.get(directory);
     if ((names == null || names.contains(TEMPORARY_NAME))
         && isDirectory(directory + TEMPORARY_NAME)) {
-      findings.add(
-          new Finding(
-              Kind.TEMPORARY_DIRECTORY,
-              directory + TEMPORARY_NAME,
-              writesOtherNames(directory) ? directory : ""));
+      findings.add(new Finding(Kind.TEMPORARY_DIRECTORY, directory + TEMPORARY_NAME));
     }
     boolean hasSuccess =
         names == null
@@ -246,24 +242,6 @@ final class DirectoryInspector {
     if (parent != null) {
       inspectJobDirectory(parent);
     }
-  }
-
-  /**
-   * Returns whether the patterns fix the names in {@code directory}, and its job has none of them.
-   */
-  private boolean writesOtherNames(String directory) {
-    if (!namesByDirectory.containsKey(directory)
-        || PartitionDirectories.findPartitionParent(directory) != null
-        || matchedPaths.stream().anyMatch(path -> path.startsWith(directory))
-        || patterns.stream().map(FilePaths::getName).anyMatch(GlobExpander::hasWildcard)
-        || patterns.stream()
-            .noneMatch(pattern -> matchesPattern(directory + FilePaths.getName(pattern)))) {
-      return false;
-    }
-    Set<String> names = new HashSet<>();
-    entries.visitFiles(
-        directory + TEMPORARY_NAME, _ -> true, path -> names.add(FilePaths.getName(path)));
-    return patterns.stream().map(FilePaths::getName).noneMatch(names::contains);
   }
 
   /**

@@ -188,7 +188,7 @@ public final class FileSetRules {
           case TABLE_LOG, STREAMING_LOG, LOGGED_FILE, MISSING_LOGGED_FILE -> null;
           case HIDDEN_HEADER, SHARD_HEADER -> null;
           case TEMPORARY_DIRECTORY ->
-              isManifest || isUnrelatedJob(finding)
+              isManifest
                   ? null
                   : "a job is writing this table, or has failed; wait until it ends. If the other files are the whole table, delete this directory, or "
                       + NAME_EACH_FILE;
@@ -223,13 +223,6 @@ public final class FileSetRules {
   private boolean resemblesShard(String path) {
     return nameTypes.contains(FileExtensions.parseNameType(path))
         || pathsWithShardHeader.contains(path);
-  }
-
-  private boolean isUnrelatedJob(Finding finding) {
-    String directory = finding.otherPath();
-    return !directory.isEmpty()
-        && selection.patterns().stream().allMatch(this::isGlob)
-        && unfilteredPaths.stream().allMatch(path -> isNamed(path) && !path.startsWith(directory));
   }
 
   /** A dot directory has data only where the table has directories, with files at that depth. */

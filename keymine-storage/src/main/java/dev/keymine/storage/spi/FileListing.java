@@ -24,11 +24,7 @@ public record FileListing(List<String> paths, List<Finding> findings, List<Long>
     COMMITTED_DIRECTORY,
     /** A file beside named ones that no pattern matches, so no wildcard of a shell did either. */
     UNLISTED_FILE,
-    /**
-     * The {@code _temporary} directory of a Hadoop job. The other path is its parent if the
-     * patterns fix the files' names, and neither that parent nor the job has such a file on this
-     * worker.
-     */
+    /** The {@code _temporary} directory of a Hadoop job. */
     TEMPORARY_DIRECTORY,
     /** A file that {@code hdfs dfs -put} or {@code -get} has not finished. */
     PARTIAL_COPY,
