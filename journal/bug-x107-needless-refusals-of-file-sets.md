@@ -11,7 +11,7 @@
 
 **Cause.** `DirectoryInspector.findShardWithHeaderOf` compares the first line or `PAR1`, and does not check that a row follows. `FileExtensions.parseNameType` replaces every word after the first digit, also `log` and `done`.
 
-**Fix.** A header counts only if a row follows, or the Parquet footer has one. A hidden name keeps its plain words, so only a header can make such a file data.
+**Fix.** A header counts only if a row follows, or the Parquet footer has one. A plain word in a hidden name [does not match a number](bug-w147-hidden-files-masked.md).
 
 **Test.** `FileSetTest.ignoresAHiddenFileWithoutRows`, with one case for each cause. The Parquet case has no test.
 

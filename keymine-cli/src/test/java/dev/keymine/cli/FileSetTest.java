@@ -149,6 +149,10 @@ class FileSetTest {
           north/000000_0 _unknown/000000_0.gz:x                           |        |_unknown/000000_0.gz
           north/2027_12_abcde _unknown/2027_13_xkq7z:x                    |        |_unknown/2027_13
           north.csv _unknown.txt                                          |        |_unknown.txt
+          a.csv _u/a.txt:id\\n _u/b.txt _u/c.txt:notes\\nmore               |        |_u/b.txt
+          a.csv _u/b.txt:id\\n _u/a.txt:notes\\nmore _u/c.txt               |        |_u/c.txt
+          000001_0_copy_1 _000003_0_copy_1:x                              |        |_000003_0
+          20270101-north _20270103-south:x                                |        |_20270103
           a.csv .b.txt                                                    |        |.b.txt
           east/a.csv .net/a.txt                                           |        |.net/a.txt
           east/t.csv west/_temporary/0/t.csv                              |*/t.csv |west/_temporary

@@ -270,15 +270,14 @@ final class DirectoryInspector {
 
   /**
    * Reports the files at or below {@code path} that the patterns omit only for a hidden name: one
-   * of each type and depth, since only another worker may have a shard that resembles it.
+   * of each type, depth and header, since only another worker may have a shard that resembles it.
    */
   private void inspectHiddenEntry(String path, boolean isBesideShards, boolean isNamedDirectory) {
     if (!matchesHiddenPrefix(path)) {
       if (isNamedDirectory
           && FilePaths.getName(path).startsWith(".")
           && mayHaveUnlistedRows(path)) {
-        findings.add(new Finding(Kind.HIDDEN_FILE, path));
-        reportHiddenHeader(path);
+        reportHiddenFiles(List.of(new Finding(Kind.HIDDEN_FILE, path)));
       }
       return;
     }
@@ -287,22 +286,21 @@ final class DirectoryInspector {
       return;
     }
     Set<List<Object>> reportedTypes = new HashSet<>();
+    List<Finding> omittedFiles = new ArrayList<>();
     Consumer<String> visitor =
         file -> {
           String dotDirectory = findDotDirectory(file, FilePaths.getDirectory(path).length());
-          List<Object> type =
-              List.of(FileExtensions.parseNameType(file), FilePaths.getDepth(file), dotDirectory);
-          if (!reportedTypes.contains(type)
+          Finding omitted =
+              dotDirectory.isEmpty()
+                  ? new Finding(Kind.OMITTED_FILE, file)
+                  : new Finding(Kind.DOT_DIRECTORY_FILE, file, dotDirectory);
+          if ((mayHaveHeader(file) || !reportedTypes.contains(computeType(omitted, "")))
               && mayHaveData(file)
               && matchesPattern(file)
               && !PartitionDirectories.isExcluded(file, options)
               && mayHaveUnlistedRows(file)) {
-            reportedTypes.add(type);
-            findings.add(
-                dotDirectory.isEmpty()
-                    ? new Finding(Kind.OMITTED_FILE, file)
-                    : new Finding(Kind.DOT_DIRECTORY_FILE, file, dotDirectory));
-            reportHiddenHeader(file);
+            reportedTypes.add(computeType(omitted, ""));
+            omittedFiles.add(omitted);
           }
         };
     if (isDirectory) {
@@ -317,14 +315,37 @@ final class DirectoryInspector {
     } else {
       visitor.accept(path);
     }
+    reportHiddenFiles(omittedFiles);
   }
 
-  private void reportHiddenHeader(String path) {
-    if (!isMarkerName(FilePaths.getName(path))
-        && FileExtensions.hasFormatName(path)
-        && reportHeader(Kind.HIDDEN_HEADER, path)) {
-      reportShardHeader();
+  /** Reads every header, since notes and empty files can lie beside data of the same name type. */
+  private void reportHiddenFiles(List<Finding> files) {
+    List<String> hashes =
+        Futures.mapConcurrently(
+            files,
+            MAX_CONCURRENT_MARKERS,
+            file ->
+                mayHaveHeader(file.path()) ? hashHeader(file.path(), /* needsRows= */ true) : "");
+    Set<List<Object>> reportedTypes = new HashSet<>();
+    for (int i = 0; i < files.size(); i++) {
+      if (reportedTypes.add(computeType(files.get(i), hashes.get(i)))) {
+        findings.add(files.get(i));
+        if (tryReportHeader(Kind.HIDDEN_HEADER, files.get(i).path(), hashes.get(i))) {
+          reportShardHeader();
+        }
+      }
     }
+  }
+
+  /** The leader judges files of equal type alike. */
+  private static List<Object> computeType(Finding file, String headerHash) {
+    String path = file.path();
+    return List.of(
+        FileExtensions.parseNameType(path), FilePaths.getDepth(path), file.otherPath(), headerHash);
+  }
+
+  private static boolean mayHaveHeader(String path) {
+    return !isMarkerName(FilePaths.getName(path)) && FileExtensions.hasFormatName(path);
   }
 
   private void reportShardHeader() {
@@ -334,15 +355,19 @@ final class DirectoryInspector {
           matchedPaths.stream()
               .filter(path -> !markerPaths.contains(path))
               .filter(path -> !PartitionDirectories.isExcluded(path, options))
-              .anyMatch(path -> reportHeader(Kind.SHARD_HEADER, path));
+              .anyMatch(path ->
+                  tryReportHeader(
+                      Kind.SHARD_HEADER, path, hashHeader(path, /* needsRows= */ false)));
     }
   }
 
+  private String hashHeader(String path, boolean needsRows) {
+    return FileHeaders.hashHeader(
+        () -> findFile(path).map(store::openFile).orElse(null), needsRows);
+  }
+
   /** Returns whether the file at {@code path} has a header. */
-  private boolean reportHeader(Kind kind, String path) {
-    String hash =
-        FileHeaders.hashHeader(
-            () -> findFile(path).map(store::openFile).orElse(null), kind == Kind.HIDDEN_HEADER);
+  private boolean tryReportHeader(Kind kind, String path, String hash) {
     if (!hash.isEmpty()) {
       findings.add(new Finding(kind, path, hash));
     }

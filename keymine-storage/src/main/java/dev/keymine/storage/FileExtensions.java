@@ -1,5 +1,6 @@
 package dev.keymine.storage;
 
+import dev.keymine.storage.file.GlobExpander;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares file names by their extension, which the files of one table have in common. */
@@ -57,10 +59,14 @@ final class FileExtensions {
   /**
    * Returns what the name shares with those of the other files of its table: the extension, or else
    * the name without its hidden prefix, and with 0 for each word from its first number, as {@code
-   * part-0-0} for {@code _part-00017-abc.gz}. A hidden name keeps its plain words, such as {@code
-   * log}.
+   * part-0-0} for {@code _part-00017-abc.gz}. A hidden name has {@code a} for each plain word
+   * there, so that {@code _20270110_log} differs from {@code 000000_0}.
    */
   static String parseNameType(String path) {
+    return parseNameType(path, GlobExpander.isMetadata(FilePaths.getName(path)));
+  }
+
+  private static String parseNameType(String path, boolean marksPlainWords) {
     String name = removeCompression(FilePaths.getName(path));
     String extension = parseExtension(name);
     if (!extension.isEmpty()) {
@@ -69,12 +75,18 @@ final class FileExtensions {
     String visibleName = name.replaceFirst("^[_.]+", "");
     Matcher digit = DIGIT.matcher(visibleName);
     int digitIndex = digit.find() ? digit.start() : visibleName.length();
-    boolean isHidden = !visibleName.equals(name);
     return WORD.matcher(visibleName)
         .replaceAll(word ->
-            word.end() <= digitIndex || (isHidden && PLAIN_WORD.matcher(word.group()).matches())
+            word.end() <= digitIndex
                 ? word.group()
-                : "0");
+                : marksPlainWords && PLAIN_WORD.matcher(word.group()).matches() ? "a" : "0");
+  }
+
+  /**
+   * Returns the types of the hidden names that resemble {@code path}. A word may be a random id.
+   */
+  static Stream<String> streamSimilarTypes(String path) {
+    return Stream.of(parseNameType(path, false), parseNameType(path, true));
   }
 
   static boolean hasExtension(String path) {

@@ -72,7 +72,9 @@ public final class FileSetRules {
     selectedPaths = PartitionDirectories.filterPaths(unfilteredPaths, options);
     distinctPaths = new TreeSet<>(selectedPaths);
     nameTypes =
-        unfilteredPaths.stream().map(FileExtensions::parseNameType).collect(Collectors.toSet());
+        unfilteredPaths.stream()
+            .flatMap(FileExtensions::streamSimilarTypes)
+            .collect(Collectors.toSet());
     shardDirectories =
         unfilteredPaths.stream().map(FilePaths::getDirectory).collect(Collectors.toSet());
     shardDepths = shardDirectories.stream().map(FilePaths::getDepth).collect(Collectors.toSet());

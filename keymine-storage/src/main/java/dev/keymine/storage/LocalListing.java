@@ -342,7 +342,8 @@ public final class LocalListing implements DirectoryInspector.Entries {
     return traversedDirectories.stream()
         .filter(directory -> FilePaths.getDepth(directory) == depth)
         .map(directory -> directory.substring(0, directory.length() - 1))
-        .anyMatch(directory -> FileExtensions.parseNameType(directory).equals(nameType));
+        .anyMatch(
+            directory -> FileExtensions.streamSimilarTypes(directory).anyMatch(nameType::equals));
   }
 
   @Override
