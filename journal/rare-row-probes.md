@@ -47,6 +47,8 @@ The steps were tried in this order, once each. In the first table, the close pai
 - **Leaving the last pairs to the checks.** Those take minimal candidates, which hundreds of thousands of pairs violate. Eleven of twelve overflowed, and gave only accidental sets.
 - **Giving up when most checked keys fail.** One true key among four candidates is enough to list the open differences.
 - **Drawing the open differences from random candidates.** With two keys, nearly every draw was one of those, and the draws ended with pairs missing.
+- **Skipping the probes on one worker with under 2^20 rows,** where the witnesses see every pair, to give small tables their 0.2 s back (X112). On 4 idle cores, three times alternately, `adult`, `funnel` and `inventory_wide` stayed within the noise,
+  while the skewed table took 4.9 s instead of 1.7 at 200,000 rows, and 15 s instead of 2.0 at 900,000.
 - **The first test of soundness** passed with a planted mistake, since its key contained no probed LHS.
 
 ## Not built
