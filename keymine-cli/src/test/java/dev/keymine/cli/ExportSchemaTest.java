@@ -96,7 +96,6 @@ class ExportSchemaTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "X93", message = "'17a', which cannot be compared with a plain number")
   void exportsAForeignKeyContractThatItsOwnTablesPass() throws SQLException, IOException {
     Path customers = writeTable("customers.parquet", CUSTOMERS);
     Path orders =
@@ -106,6 +105,29 @@ class ExportSchemaTest {
     Path file = Files.writeString(directory.resolve("orders.yml"), contract);
 
     assertThat(runExport("check", orders, "--contract", file, "--table", "customers=" + customers))
+        .contains("1 orphan row", "Passed: 1 rule");
+  }
+
+  @Test
+  void exportsAContractThatAcceptsUnreadableTextInAReferencedTuple()
+      throws SQLException, IOException {
+    String query = "SELECT range // 4 AS order_id, range % 4 AS line_number FROM range(2000)";
+    Path returns = writeTable("returns.parquet", query);
+    Path lines =
+        writeTable(
+            "lines.csv",
+            query + " UNION ALL BY NAME SELECT '17a' AS order_id, '2b' AS line_number");
+    String contract =
+        runExport(
+            "foreign-keys",
+            returns,
+            lines,
+            "--key=lines=order_id,line_number",
+            "--format=contract");
+    assertThat(contract).contains("\n  - {columns: [\"order_id\", \"line_number\"]");
+    Path file = Files.writeString(directory.resolve("returns.yml"), contract);
+
+    assertThat(runExport("check", returns, "--contract", file, "--table", "lines=" + lines))
         .startsWith("Passed");
   }
 

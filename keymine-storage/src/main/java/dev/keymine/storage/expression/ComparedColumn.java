@@ -191,7 +191,7 @@ public final class ComparedColumn {
     return declaredType != null ? declaredType.domain() : ValueDomain.ofType(type);
   }
 
-  boolean isDeclared() {
+  public boolean isDeclared() {
     return declaredType != null;
   }
 

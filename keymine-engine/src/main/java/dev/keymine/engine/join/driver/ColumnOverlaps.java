@@ -12,6 +12,7 @@ import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The common values of every pair of columns of some tables, from one shuffle of all columns. */
@@ -65,6 +66,14 @@ final class ColumnOverlaps {
 
   CountOverlaps.KeyCounts getCounts(SearchedColumn column) {
     return counts.get(column.getOwnKeyIndex());
+  }
+
+  /**
+   * Returns whether {@code column} has text that is no value in its comparison with {@code other}.
+   */
+  boolean hasUnreadableText(SearchedColumn column, SearchedColumn other) {
+    int keyIndex = column.getKeyIndex(Objects.requireNonNull(column.findCommonDomain(other)));
+    return counts.get(keyIndex).rowCount() < getCounts(column).rowCount();
   }
 
   /**

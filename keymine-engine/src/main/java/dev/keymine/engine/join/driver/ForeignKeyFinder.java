@@ -21,6 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -102,13 +104,37 @@ public final class ForeignKeyFinder {
       countTuples(batch).stream().filter(this::isInclusion).forEach(inclusions::add);
       checkInclusionCount(inclusions.size());
     }
+    List<Map<String, String>> columnTypes = listColumnTypes(overlaps, inclusions);
     return new ForeignKeyReport(
         maxError.text(),
         IntStream.range(0, tables.size())
-            .mapToObj(table -> describeTable(overlaps, table))
+            .mapToObj(table -> describeTable(overlaps, table, columnTypes.get(table)))
             .toList(),
         keys,
         new InclusionRanker(tableNames, overlaps).rankInclusions(inclusions));
+  }
+
+  /**
+   * Returns, by table, the types under which a check gives the counts of {@code inclusions}. It
+   * takes unreadable text for an orphan, as this search does, only under the type {@code text}.
+   */
+  private List<Map<String, String>> listColumnTypes(
+      ColumnOverlaps overlaps, List<Overlap> inclusions) {
+    List<Map<String, String>> types = new ArrayList<>();
+    tables.forEach(table -> types.add(new TreeMap<>(table.schema().columnTypes())));
+    BiConsumer<SearchedColumn, SearchedColumn> declareText =
+        (column, other) -> {
+          if (!column.compared().isDeclared() && overlaps.hasUnreadableText(column, other)) {
+            types.get(column.tableIndex()).put(column.name(), "text");
+          }
+        };
+    for (Overlap inclusion : inclusions) {
+      for (int i = 0; i < inclusion.columns().size(); i++) {
+        declareText.accept(inclusion.columns().get(i), inclusion.referencedColumns().get(i));
+        declareText.accept(inclusion.referencedColumns().get(i), inclusion.columns().get(i));
+      }
+    }
+    return types;
   }
 
   /** Counts the referenced columns again whose counts lack text that their domain cannot read. */
@@ -210,7 +236,8 @@ public final class ForeignKeyFinder {
     return overlaps;
   }
 
-  private ForeignKeyReport.Table describeTable(ColumnOverlaps overlaps, int tableIndex) {
+  private ForeignKeyReport.Table describeTable(
+      ColumnOverlaps overlaps, int tableIndex, Map<String, String> columnTypes) {
     Snapshot table = tables.get(tableIndex);
     List<String> omittedNames = new ArrayList<>(table.schema().listNames());
     overlaps.columnsByTable.get(tableIndex).forEach(column -> omittedNames.remove(column.name()));
@@ -220,7 +247,7 @@ public final class ForeignKeyFinder {
         table.countRows(),
         omittedNames,
         listStructFields(table),
-        table.schema().columnTypes());
+        columnTypes);
   }
 
   private List<ForeignKeyReport.StructField> listStructFields(Snapshot table) {
