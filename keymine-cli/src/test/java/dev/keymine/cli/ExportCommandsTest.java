@@ -2,7 +2,6 @@ package dev.keymine.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -190,7 +189,6 @@ class ExportCommandsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "X94", message = "No key was found")
   void doesNotDenyTheAccidentalKeysOfAnApproximateSearch() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     StringBuilder csv = new StringBuilder("length,width,height\n");
@@ -203,7 +201,7 @@ class ExportCommandsTest {
         .contains("\nkey,");
 
     assertThat(runCommand("profile", table, "--max-error", 1, "--format", "sql").assertSuccess())
-        .doesNotContain("No key was found");
+        .doesNotContain("No key was found", "PARTIAL RESULT");
   }
 
   private static List<String> listStatements(String format) {

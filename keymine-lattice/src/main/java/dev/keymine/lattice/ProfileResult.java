@@ -83,6 +83,11 @@ public record ProfileResult(
         rules);
   }
 
+  /** Returns whether this is a result of {@link #ofRules}, in which no column has a class. */
+  public boolean hasOnlyRules() {
+    return rules != null && constantColumns.length == 0 && columnClasses.size() == 1;
+  }
+
   public ProfileResult withRules(RealRules newRules) {
     return new ProfileResult(
         columns,

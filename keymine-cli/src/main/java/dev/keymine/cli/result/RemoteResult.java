@@ -2,8 +2,8 @@ package dev.keymine.cli.result;
 
 import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
-import dev.keymine.client.format.ColumnLists;
 import dev.keymine.client.json.JsonObject;
+import dev.keymine.report.format.CommandArguments;
 import dev.keymine.report.format.FormatOptions;
 import dev.keymine.report.format.ResultFormat;
 import dev.keymine.report.model.ItemFilter;
@@ -31,7 +31,7 @@ public record RemoteResult(ApiClient client, String jobId, boolean interim)
       request = request.withParameter("keep", column);
     }
     for (List<String> key : options.choices().extractedKeys()) {
-      request = request.withParameter("extract", ColumnLists.formatList(key));
+      request = request.withParameter("extract", CommandArguments.formatColumns(key));
     }
     client.downloadResponse(request, output);
   }

@@ -6,7 +6,6 @@ import dev.keymine.common.KeymineException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -47,12 +46,6 @@ public final class ColumnLists {
                     : columns.stream().filter(column -> column.startsWith(name + ".")))
         .distinct()
         .toList();
-  }
-
-  public static String formatList(List<String> names) {
-    return names.stream()
-        .map(name -> '"' + name.replace("\"", "\"\"") + '"')
-        .collect(Collectors.joining(","));
   }
 
   /** Appends the name at {@code start}, and returns the index of the comma or the end after it. */

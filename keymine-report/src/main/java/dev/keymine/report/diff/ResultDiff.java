@@ -178,7 +178,7 @@ public record ResultDiff(
    */
   private static Optional<String> findUnjudgedKeyLoss(
       ResultReader before, TableRules beforeRules, ResultReader after) {
-    if (beforeRules.findOmission() == null || !beforeRules.listKeys().isEmpty()) {
+    if (beforeRules.findKeyOmission() == null || !beforeRules.listKeys().isEmpty()) {
       return Optional.empty();
     }
     return new KeyRanker(before, beforeRules)

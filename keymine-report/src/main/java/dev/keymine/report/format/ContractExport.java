@@ -25,7 +25,7 @@ final class ContractExport {
   static String format(ResultReader reader, FormatOptions options) {
     ProfileResult header = reader.getHeader();
     TableRules rules = new TableRules(reader);
-    List<String> notes = ExportedKeys.createNotes(rules);
+    List<String> notes = ExportedKeys.createNotes(rules.findOmission());
     notes.addAll(
         ExportedKeys.describeOtherKeys(
             reader, rules, new KeyRanker(reader, rules).findTopKeys(options.getExportCount())));

@@ -45,10 +45,10 @@ final class DecompositionExport {
     DecompositionExport export = new DecompositionExport(reader, options);
     if (export.decomposition.tables().isEmpty()) {
       String reason =
-          reader.getHeader().keysOnly()
+          reader.getHeader().keysOnly() || reader.getCheckedLevel() < 1
               ? "dependencies were not searched."
               : "no real dependency has an identifier with few NULLs as its LHS that repeats enough to save space outside the keys.";
-      List<String> notes = ExportedKeys.createNotes(export.keys.rules());
+      List<String> notes = ExportedKeys.createNotes(export.keys.rules().findKeyOmission());
       notes.add("No decomposition: " + reason);
       return Phrases.formatExportHeader(reader, "--", notes);
     }

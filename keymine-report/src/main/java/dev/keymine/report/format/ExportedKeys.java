@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of an export.
@@ -29,7 +30,8 @@ record ExportedKeys(TableRules rules, List<Key> realKeys, List<String> notes) {
   /** Selects the best {@code count} real keys, and as many minimal keys for the notes. */
   static ExportedKeys select(ResultReader reader, int count) {
     TableRules rules = new TableRules(reader);
-    ExportedKeys exported = new ExportedKeys(rules, new ArrayList<>(), createNotes(rules));
+    ExportedKeys exported =
+        new ExportedKeys(rules, new ArrayList<>(), createNotes(rules.findKeyOmission()));
     List<Summary.Rule> keys = rules.listKeys();
     for (Summary.Rule key : keys) {
       if (key.violationCount() > 0) {
@@ -65,10 +67,12 @@ record ExportedKeys(TableRules rules, List<Key> realKeys, List<String> notes) {
     return exported;
   }
 
-  /** Returns a modifiable list that says so if real rules may be missing. */
-  static List<String> createNotes(TableRules rules) {
-    return Stream.ofNullable(rules.findOmission())
-        .map(omission -> "INCOMPLETE: real rules may be missing, because " + omission + ".")
+  /**
+   * Returns a modifiable list with the note on {@code omission}, which is why rules may be missing.
+   */
+  static List<String> createNotes(@Nullable String omission) {
+    return Stream.ofNullable(omission)
+        .map(reason -> "INCOMPLETE: real rules may be missing, because " + reason + ".")
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
@@ -76,10 +80,10 @@ record ExportedKeys(TableRules rules, List<Key> realKeys, List<String> notes) {
   static List<String> describeOtherKeys(
       ResultReader reader, TableRules rules, List<Summary.Key> keys) {
     List<String> notes = new ArrayList<>();
-    if (keys.isEmpty() && rules.listKeys().isEmpty()) {
-      notes.add(Phrases.describeMissingKey(reader.isComplete()));
-    } else if (reader.getHeader().rowCount() < 2) {
+    if (reader.getHeader().rowCount() < 2) {
       notes.add("The table has fewer than two rows, so there is no constraint to export.");
+    } else if (keys.isEmpty() && rules.listKeys().isEmpty() && !reader.getHeader().hasOnlyRules()) {
+      notes.add(Phrases.describeMissingKey(reader.isComplete()));
     }
     for (Summary.Key key : keys) {
       if (key.accidental()) {

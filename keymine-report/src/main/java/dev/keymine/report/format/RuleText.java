@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Lays out the real rules for a terminal. */
 public final class RuleText {
@@ -28,7 +27,8 @@ public final class RuleText {
   public static String formatRules(TableRules rules, boolean fitsScreen) {
     RuleText layout = new RuleText(rules.listRules(), fitsScreen);
     layout.appendWarning(rules.omitsColumns());
-    layout.appendRules(rules.findOmission());
+    layout.appendRules();
+    layout.appendOmission(rules);
     return layout.text.toString();
   }
 
@@ -66,14 +66,26 @@ public final class RuleText {
         .max(Comparator.comparingLong(Summary.Rule::violationCount));
   }
 
-  private void appendRules(@Nullable String omission) {
+  private void appendRules() {
     List<Summary.Rule> keys = rules.stream().filter(rule -> rule.rhs() == null).toList();
     text.append(keys.isEmpty() ? "" : "\nReal keys\n");
     lists.appendItems(keys, DEFAULT_RULE_LINE_COUNT, this::appendKeyRule);
     appendDependencyRules(false, "Real dependencies that hold");
     appendDependencyRules(true, "Real dependencies that are BROKEN (by how many rows)");
+  }
+
+  private void appendOmission(TableRules table) {
+    String omission = table.findOmission();
     if (rules.isEmpty()) {
-      text.append("\nNo real rule was found: chance explains what holds on these rows.\n");
+      text.append('\n');
+    }
+    if (rules.isEmpty() && table.hasSearched()) {
+      text.append(table.getHeader().keysOnly() ? "No real key was found" : "No real rule was found")
+          .append(table.getHeader().hasOnlyRules() ? " within --max-error" : "")
+          .append(
+              omission != null || table.getHeader().hasOnlyRules()
+                  ? ".\n"
+                  : ": chance explains what holds on these rows.\n");
     }
     if (omission != null) {
       text.append("Real rules may be missing, because " + omission + ".\n");

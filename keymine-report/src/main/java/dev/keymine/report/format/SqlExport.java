@@ -18,7 +18,11 @@ final class SqlExport {
     IndexLimits limits = new IndexLimits(reader.getHeader().columns());
     List<String> notes = exported.notes();
     if (primaryKey.isEmpty() && !keys.isEmpty()) {
-      notes.add("No PRIMARY KEY: every real key contains a NULL or a struct field.");
+      boolean hasBrokenKey =
+          exported.rules().listKeys().stream().anyMatch(key -> key.violationCount() > 0);
+      notes.add(
+          "No PRIMARY KEY: every real key %scontains a NULL or a struct field."
+              .formatted(hasBrokenKey ? "is broken, or " : ""));
     }
     StringBuilder sql = new StringBuilder(Phrases.formatExportHeader(reader, "--", notes));
     primaryKey.ifPresent(key ->

@@ -27,7 +27,7 @@ final class StatisticsExport {
             .toList();
     int count =
         Math.min(groups.size(), options.top() == 0 ? Summary.DEFAULT_GROUP_COUNT : options.top());
-    List<String> notes = ExportedKeys.createNotes(rules);
+    List<String> notes = ExportedKeys.createNotes(rules.findOmission());
     notes.add(
         "Statistics on the top %d of %d real left-hand sides; --top N changes their number."
             .formatted(count, groups.size()));

@@ -5,6 +5,7 @@ import dev.keymine.report.model.ResultReader;
 import dev.keymine.report.rank.Summary;
 import dev.keymine.report.rank.TableRules;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /** Lays out a {@link Summary} for a terminal. */
@@ -32,15 +33,14 @@ final class SummaryText {
     SummaryText layout = new SummaryText(Summary.create(reader, options.top()), options.top() == 0);
     layout.appendOverview();
     // Shows at a glance whether the header and the delimiter were read as expected.
-    layout.lists.appendList(
-        "Columns: ",
-        Names.getNames(reader.getColumnNames(), reader.getHeader().selectedColumns()),
-        ", ",
-        0);
+    List<String> columns =
+        Names.getNames(reader.getColumnNames(), reader.getHeader().selectedColumns());
+    layout.lists.appendList("Columns: ", columns, ", ", 0);
     if (layout.summary.rowCount() > 1) {
       layout.text.append(RuleText.formatRules(new TableRules(reader), layout.fitsScreen));
     }
     layout.appendColumns();
+    layout.appendMissingKey(columns, columns.size() < reader.getColumnNames().size());
     layout.appendKeys();
     layout.appendDependencies();
     layout.text.append(
@@ -68,12 +68,25 @@ final class SummaryText {
     }
   }
 
-  private void appendKeys() {
-    if (summary.keys().isEmpty()) {
-      text.append('\n').append(Phrases.describeMissingKey(summary.complete())).append('\n');
-      text.append(
-          summary.complete() ? "To see two equal rows: keymine explain --duplicates\n" : "");
+  private void appendMissingKey(List<String> profiledColumns, boolean omitsColumns) {
+    if (!summary.keys().isEmpty()) {
+      return;
     }
+    text.append('\n').append(Phrases.describeMissingKey(summary.complete())).append('\n');
+    if (summary.complete()) {
+      StringJoiner command = new StringJoiner(" ", "To see two equal rows: keymine explain ", "\n");
+      if (omitsColumns) {
+        CommandArguments.addOption(
+            command, "--lhs", CommandArguments.formatColumns(profiledColumns));
+      } else {
+        command.add("--duplicates");
+      }
+      CommandArguments.addOption(command, "--nulls", summary.nullsDistinct() ? "distinct" : null);
+      text.append(command);
+    }
+  }
+
+  private void appendKeys() {
     List<Summary.Key> keys =
         summary.keys().stream().filter(key -> key.accidental() || key.columns().isEmpty()).toList();
     if (keys.isEmpty()) {

@@ -99,10 +99,21 @@ public final class TableRules {
 
   /** Returns why real rules may be missing, or null if none are. */
   public @Nullable String findOmission() {
-    if (header.rules() == null) {
-      return header.rowCount() < 2
-          ? null
-          : "this job stopped early, lacked memory or predates release 0.5.0";
+    String omission = findKeyOmission();
+    if (!header.keysOnly() || header.rowCount() < 2) {
+      return omission;
+    }
+    return "dependencies were not searched" + (omission == null ? "" : ", and " + omission);
+  }
+
+  /** Returns why real keys may be missing, or null if none are. */
+  public @Nullable String findKeyOmission() {
+    if (header.rowCount() < 2) {
+      return null;
+    } else if (header.rules() == null ? header.checkedLevel() < 1 : !hasSearched()) {
+      return "the job ended before level 1, and did not search for them";
+    } else if (header.rules() == null) {
+      return "this job stopped early, lacked memory or predates release 0.5.0";
     } else if (stored.truncated()) {
       return "there are too many candidates; profile fewer columns";
     }
@@ -113,6 +124,15 @@ public final class TableRules {
                     ? "1 LHS column"
                     : stored.searchedLevel() + " LHS columns")
         : null;
+  }
+
+  /** Returns whether the job has searched for real rules, and not only for exact items. */
+  public boolean hasSearched() {
+    return header.rules() != null && stored.searchedLevel() > 0;
+  }
+
+  public ProfileResult getHeader() {
+    return header;
   }
 
   /**
