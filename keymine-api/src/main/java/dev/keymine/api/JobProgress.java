@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * The state of a running job.
  *
- * @param phase {@code encode}, {@code seed}, {@code search} or {@code rank}
+ * @param phase {@code encode}, {@code seed}, {@code search}, {@code rank} or {@code store}
  * @param unreachableShards ids of the shards with no reachable copy; the job is held if there are
  *     any
  * @param heldForFiles whether the job is held although no link is known to be cut, so that a driver
@@ -34,6 +34,24 @@ public record JobProgress(
     JobStatistics statistics) {
   /** The status of a held job lists at most this many causes. */
   public static final int MAX_LISTED_CAUSE_COUNT = 5;
+
+  /** Returns the state of this job once it has computed its result, and only stores it. */
+  public JobProgress toStorePhase() {
+    return new JobProgress(
+        "store",
+        List.of(),
+        /* heldForFiles= */ false,
+        List.of(),
+        finishedPivotCount,
+        pivotCount,
+        checkedLevel,
+        keyCount,
+        dependencyCount,
+        /* remainingSeconds= */ -1,
+        savedProgress,
+        steps.stream().map(step -> new Step(step.description, step.reason, true)).toList(),
+        statistics);
+  }
 
   /** A step of the search, with the reason for which the planner chose it. */
   public record Step(String description, String reason, boolean finished) {}

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param queuePosition from 1, or 0 if the job is not queued
  * @param checkedLevel levels 0 to this one are fully checked; -1 for none
  * @param verdict of a complete check; null if an earlier release stored it
+ * @param driverCount the drivers that have worked on the result, of which {@code statistics} cover
+ *     the last; null if they are those of a job that has been deleted
  * @param progress null unless a driver is running
  * @param reusedJobId the job whose stored result answered this one
  * @param resultVersion of the build that computed the result; null if there is none, and before
@@ -43,6 +45,7 @@ public record JobView(
     long dependencyCount,
     @Nullable String resultChecksum,
     JobStatistics statistics,
+    @Nullable Integer driverCount,
     @Nullable JobProgress progress,
     @Nullable String driverWorkerId,
     @Nullable String reusedJobId,
@@ -77,6 +80,7 @@ public record JobView(
     private int interimLevel = -1;
     private @Nullable String resultChecksum;
     private @Nullable JobStatistics statistics;
+    private @Nullable Integer driverCount;
     private @Nullable JobProgress progress;
     private @Nullable String driverWorkerId;
     private @Nullable String reusedJobId;
@@ -181,6 +185,11 @@ public record JobView(
       return this;
     }
 
+    public Builder setDriverCount(@Nullable Integer driverCount) {
+      this.driverCount = driverCount;
+      return this;
+    }
+
     public Builder setProgress(@Nullable JobProgress progress) {
       this.progress = progress;
       return this;
@@ -251,6 +260,7 @@ public record JobView(
           dependencyCount,
           resultChecksum,
           requireNonNull(statistics, "statistics"),
+          driverCount,
           progress,
           driverWorkerId,
           reusedJobId,

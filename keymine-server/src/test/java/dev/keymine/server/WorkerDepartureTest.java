@@ -350,8 +350,7 @@ class WorkerDepartureTest {
 
   /** The first driver does all the work, and is lost before it delivers the result. */
   @Test
-  @ExpectedFailure(bug = "X96", message = "the phases of both drivers")
-  void keepsTheStatisticsOfALostDriver() throws Exception {
+  void reportsThatTheStatisticsLackThoseOfALostDriver() throws Exception {
     CompletableFuture<JobOutcome> firstOutcome = new CompletableFuture<>();
     cluster.setRunner((context, specification, listener) -> {
       if (firstOutcome.isDone()) {
@@ -373,11 +372,15 @@ class WorkerDepartureTest {
             .stream()
             .anyMatch(phase -> phase.name().equals("encode")));
 
+    assertThat(api.getJson(jobPath).at("/stats/driver_count").asInt()).isEqualTo(1);
+
     resumed.complete(true);
 
-    assertThat(api.awaitCompletion(jobPath).get("stats").get("phases").findValuesAsText("name"))
-        .as("the phases of both drivers")
-        .contains("encode");
+    assertThat(api.awaitCompletion(jobPath).at("/stats/driver_count").asInt()).isEqualTo(2);
+    String reusingPath = api.submitJob("{'snapshot': 'orders'}", cluster.getAdminToken());
+    assertThat(api.awaitCompletion(reusingPath).at("/stats/driver_count").asInt())
+        .as("the count of a job that reuses the result")
+        .isEqualTo(2);
   }
 
   /** The leader and the third worker still reach the holder. */

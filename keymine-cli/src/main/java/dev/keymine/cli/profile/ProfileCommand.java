@@ -197,6 +197,7 @@ public final class ProfileCommand extends BaseCommand {
               .setResultChecksum(statisticsFile == null ? null : reader.getChecksum())
               .setResultVersion(statisticsFile == null ? null : Version.CURRENT)
               .setStatistics(outcome.statistics())
+              .setDriverCount(1)
               .setSubmitTimeMillis(startMillis)
               .setStartTimeMillis(startMillis)
               .setFinishTimeMillis(finishMillis)

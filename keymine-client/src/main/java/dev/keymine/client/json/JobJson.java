@@ -39,7 +39,7 @@ public final class JobJson {
         .set("key_count", job.keyCount())
         .set("dependency_count", job.dependencyCount())
         .set("result_checksum", job.resultChecksum())
-        .set("stats", encodeStatistics(job.statistics(), job.elapsedSeconds()))
+        .set("stats", encodeStatistics(job))
         .set("owner", job.owner())
         .set("options", encodeOptions(job.options()))
         .set("queue_position", job.queuePosition() > 0 ? job.queuePosition() : null)
@@ -145,10 +145,12 @@ public final class JobJson {
         .set("finished", step.finished());
   }
 
-  private static JsonObject encodeStatistics(JobStatistics statistics, double elapsedSeconds) {
+  private static JsonObject encodeStatistics(JobView job) {
+    JobStatistics statistics = job.statistics();
     return new JsonObject()
         .set("row_count", statistics.rowCount())
-        .set("elapsed_seconds", elapsedSeconds)
+        .set("elapsed_seconds", job.elapsedSeconds())
+        .set("driver_count", job.driverCount())
         .set("shuffle_count", statistics.shuffleCount())
         .set("shuffled_bytes", statistics.shuffledBytes())
         .set("validated_candidate_count", statistics.validatedCandidateCount())

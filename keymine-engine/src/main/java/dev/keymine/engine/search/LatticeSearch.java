@@ -113,7 +113,7 @@ final class LatticeSearch implements AutoCloseable {
     lister = new LevelLister(session, progressLog, targetLevel, this::adoptInterimLevels);
     reporter =
         new ProgressReporter(
-            session, this::getElapsedNanos, () -> results, lister::estimateRemainingSeconds);
+            session, this::getElapsedNanos, () -> results, lister::forecastRemainingSeconds);
   }
 
   /** Searches up to the target level, or throws {@link ResultTooLargeException}. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the finished levels of a search, and gives up a listing that turns out to exceed the limits
- * of a result, or the timeout. For one thread, except {@link #estimateRemainingSeconds}.
+ * of a result, or the timeout. For one thread, except {@link #forecastRemainingSeconds}.
  */
 final class LevelLister {
   private final ClusterSession session;
@@ -104,9 +104,15 @@ final class LevelLister {
   }
 
   /** Returns -1 unless a listing is running and has an estimate. */
-  double estimateRemainingSeconds() {
+  private double estimateRemainingSeconds() {
     ListingForecast current = forecast;
     return current == null ? -1 : current.estimateRemainingSeconds();
+  }
+
+  /** The same, and also -1 if the listing is expected to be refused instead of finishing. */
+  double forecastRemainingSeconds() {
+    ListingForecast current = forecast;
+    return current == null || current.seemsTooLarge() ? -1 : current.estimateRemainingSeconds();
   }
 
   private boolean mustGiveWay(@Nullable TimeoutPolicy timeout) {

@@ -83,6 +83,11 @@ final class ListingForecast implements AutoCloseable {
     return isTooLarge;
   }
 
+  /** Like {@link #isTooLarge}, but by the estimates so far, and without their proof. */
+  boolean seemsTooLarge() {
+    return itemCount > computeMaxItemCount();
+  }
+
   /** Returns the estimated number of left-hand sides, or -1. */
   double getItemCount() {
     return itemCount;
@@ -106,6 +111,10 @@ final class ListingForecast implements AutoCloseable {
     task.close();
   }
 
+  private double computeMaxItemCount() {
+    return output.computeMaxItemCount(state.universe.words().length);
+  }
+
   /**
    * The estimates are unbiased and independent. If the result fits, each factor of the evidence has
    * a mean of at most 1, so by Ville's inequality their product rarely ever becomes large.
@@ -118,7 +127,7 @@ final class ListingForecast implements AutoCloseable {
                 state.space.getEmptySet(),
                 state.universe.without(ItemBlock.KEY_BIT),
                 output.getMaxLevel()));
-    double maxItemCount = output.computeMaxItemCount(state.universe.words().length);
+    double maxItemCount = computeMaxItemCount();
     SplittableRandom random = new SplittableRandom();
     double evidence = 1;
     double sum = 0;

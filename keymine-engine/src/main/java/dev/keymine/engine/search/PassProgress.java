@@ -20,7 +20,7 @@ final class PassProgress implements RegionScheduler.Listener {
   /** Less work, in pivots, gives no estimate. */
   private static final double MIN_MEASURED_PIVOT_COUNT = 3;
 
-  /** What a row of a pivot has cost on natural tables. It is all that a new pass knows. */
+  /** What a row of a pivot has cost on natural tables. */
   private static final double USUAL_THREAD_SECONDS_PER_ROW = 6e-6;
 
   /** That figure weighs as much as this many measured pivots. */
@@ -125,9 +125,9 @@ final class PassProgress implements RegionScheduler.Listener {
         : extrapolateTime(0);
   }
 
-  /** The same, but from the usual cost of a pivot while few are measured; -1 without pivots. */
+  /** The same, but corrected towards the usual cost of a pivot. */
   synchronized double forecastRemainingSeconds() {
-    return pivotCount == 0 ? -1 : extrapolateTime(PRIOR_PIVOT_COUNT);
+    return estimateRemainingSeconds() < 0 ? -1 : extrapolateTime(PRIOR_PIVOT_COUNT);
   }
 
   @GuardedBy("this")

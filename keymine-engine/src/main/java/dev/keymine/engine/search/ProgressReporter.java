@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a search's pivots, levels and remaining time into the job's status, every second and on
- * request. The time is estimated from the first pivot of the main pass on. Thread-safe.
+ * request. The time is extrapolated from the main pass or the last listing, and is absent unless an
+ * {@link EstimateFilter} accepts it. Thread-safe.
  */
 final class ProgressReporter implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -19,25 +20,23 @@ final class ProgressReporter implements AutoCloseable {
   /** A running job never has less left. */
   private static final double MIN_REMAINING_SECONDS = 1;
 
-  /** An overdue listing is expected to go on for this share of its time so far. */
-  private static final double OVERDUE_SHARE = 0.3;
-
   private final ClusterSession session;
   private final LongSupplier getElapsedNanos;
   private final Supplier<@Nullable StoredLevels> getLevels;
   private final DoubleSupplier estimateListingSeconds;
   private final PeriodicTask task;
-  private volatile Step step = new Step(null, null, -1);
+  private volatile Step step = new Step(null, null, false);
+  private final EstimateFilter filter = new EstimateFilter();
 
   /**
    * What the search is doing.
    *
    * @param pass null between passes
    * @param mainPass null unless the job is expected to end with it
-   * @param listingStartNanos when the last listing started, or -1
+   * @param isLastListing whether only the ranking follows
    */
   private record Step(
-      @Nullable PassProgress pass, @Nullable PassProgress mainPass, long listingStartNanos) {}
+      @Nullable PassProgress pass, @Nullable PassProgress mainPass, boolean isLastListing) {}
 
   /** {@code estimateListingSeconds} returns -1 unless the running listing has an estimate. */
   ProgressReporter(
@@ -54,12 +53,12 @@ final class ProgressReporter implements AutoCloseable {
 
   /** See {@link Step} for the parameters. */
   void startPass(@Nullable PassProgress pass, @Nullable PassProgress mainPass) {
-    step = new Step(pass, mainPass, -1);
+    step = new Step(pass, mainPass, false);
   }
 
   /** Starts the listing of all levels that the job asks for. Only the ranking follows it. */
   void startLastListing() {
-    step = new Step(step.pass, step.mainPass, getElapsedNanos.getAsLong());
+    step = new Step(step.pass, null, true);
   }
 
   void reportProgress() {
@@ -69,7 +68,8 @@ final class ProgressReporter implements AutoCloseable {
       return;
     }
     double position = current.pass == null ? 0 : current.pass.getPosition();
-    double seconds = estimateRemainingSeconds(current);
+    double seconds =
+        filter.filterEstimate(getElapsedNanos.getAsLong() / 1e9, estimateRemainingSeconds(current));
     SearchProgress report =
         new SearchProgress(
             (int) position,
@@ -90,16 +90,9 @@ final class ProgressReporter implements AutoCloseable {
   }
 
   private double estimateRemainingSeconds(Step current) {
-    double passSeconds =
-        current.mainPass == null ? -1 : current.mainPass.forecastRemainingSeconds();
-    if (current.listingStartNanos < 0) {
-      return passSeconds;
+    if (current.isLastListing) {
+      return estimateListingSeconds.getAsDouble();
     }
-    double measuredSeconds = estimateListingSeconds.getAsDouble();
-    if (measuredSeconds >= 0 || passSeconds < 0) {
-      return measuredSeconds;
-    }
-    double elapsedSeconds = (getElapsedNanos.getAsLong() - current.listingStartNanos) / 1e9;
-    return Math.max(passSeconds - elapsedSeconds, OVERDUE_SHARE * elapsedSeconds);
+    return current.mainPass == null ? -1 : current.mainPass.forecastRemainingSeconds();
   }
 }

@@ -67,6 +67,8 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
         result == null || result.producerJobId().equals(job.getId())
             ? null
             : result.producerJobId();
+    JobRecord producer =
+        reusedJobId == null ? job : state.readJobs(jobs -> jobs.findJob(reusedJobId));
     return JobView.builder()
         .setId(job.getId())
         .setSnapshot(submission.snapshotName())
@@ -96,6 +98,7 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
         .setDependencyCount(summary.dependencyCount())
         .setResultChecksum(summary.checksum().isEmpty() ? null : summary.checksum())
         .setStatistics(visibility.redactStatistics(summary.statistics()))
+        .setDriverCount(producer == null ? null : producer.execution().startCount())
         .setProgress(progress)
         .setDriverWorkerId(placement == null ? null : placement.workerId())
         .setReusedJobId(reusedJobId)

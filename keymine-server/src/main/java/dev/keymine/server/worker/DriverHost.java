@@ -222,6 +222,8 @@ public final class DriverHost implements AutoCloseable {
         try {
           ComputedResult result = runJob.apply(specification, this);
           logEvent(Level.INFO, "search ended", null);
+          JobProgress last = progress;
+          progress = last == null ? null : last.toStorePhase();
           return result;
         } finally {
           executor.shutdownNow();

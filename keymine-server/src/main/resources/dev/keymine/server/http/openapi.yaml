@@ -1224,7 +1224,7 @@ components:
               snapshot: {type: string}
               row_count: {type: integer, format: int64}
               omitted_columns: {$ref: "#/components/schemas/Names"}
-              column_types: {$ref: "#/components/schemas/ColumnTypes", description: The declared types of the search; absent from a report of a release before 0.5.0}
+              column_types: {$ref: "#/components/schemas/ColumnTypes", description: "The declared types of the search, and `text` for a column of an inclusion with text that is no value of the other column's type; absent from a report of a release before 0.5.0"}
               struct_fields:
                 type: array
                 description: The columns that are fields of a struct; absent from a report of release 0.3.0
@@ -1420,13 +1420,13 @@ components:
           description: Null unless a driver is running
           additionalProperties: false
           properties:
-            phase: {type: string, description: "encode, seed, rules, search or rank"}
+            phase: {type: string, description: "encode, seed, rules, search, rank or store"}
             finished_pivot_count: {type: integer, format: int64}
             pivot_count: {type: integer, format: int64}
             levels_checked: {type: array, items: {type: integer, format: int64}}
             key_count: {type: integer, format: int64}
             dependency_count: {type: integer, format: int64}
-            remaining_seconds: {type: [number, "null"], description: An estimate}
+            remaining_seconds: {type: [number, "null"], description: "An extrapolation; null unless the recent ones have predicted about the same end"}
             steps:
               type: array
               description: The steps of the search that the current driver has started, in order
@@ -1446,6 +1446,7 @@ components:
           properties:
             row_count: {type: integer, format: int64}
             elapsed_seconds: {type: number}
+            driver_count: {type: [integer, "null"], format: int64, description: "The drivers that were started. Above 1, the following figures are only those of the last. With reused_job, the count of that job, or null once it is deleted."}
             shuffle_count: {type: integer, format: int64}
             shuffled_bytes: {type: integer, format: int64}
             validated_candidate_count: {type: integer, format: int64}
