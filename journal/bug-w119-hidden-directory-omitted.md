@@ -29,4 +29,7 @@ Tests: five rows of `refusesAnIncompleteOrDoubledTable`. The cost is a read of 2
 **Headers across workers.** The comparison missed a file that is compressed, starts with a dot, lies in a dot directory, or whose worker has no shard. Each worker now reports a hash of its first shard's header, and of each hidden file with rows, and the leader compares them.
 That costs each worker one read of 16 KiB for each snapshot; in S3 it happens only beside a hidden file. Tests: `refusesAHiddenFileOfAnotherTypeOnAWorkerWithoutShards`, `FileHeadersTest`, and two rows of `refusesAnIncompleteOrDoubledTable`.
 
-**Still open** where the name type differs and the file has no header, since rows without one and notes are both lines of text, or is compressed with xz or zip. A dot directory that may not be read shows nothing.
+**Xz and zip** were not compared, since the decoder of one takes up to 64 MiB, and the reader of the other needs a local file. The start of a file needs neither: no LZMA2 match reaches before the text, so a dictionary of 16 KiB suffices,
+and an archive's first entry can be streamed (`FileHeadersTest.readsTheHeadersOfXzAndZipFiles`).
+
+**Still open** where the name type differs and the file has no header, since rows without one and notes are both lines of text. A dot directory that may not be read shows nothing.

@@ -52,18 +52,14 @@ final class FileHeaders {
     }
   }
 
-  /** The decoder of xz may need more memory than a listing has, and zip needs a local file. */
   private static byte[] readStart(DataFile file) {
     byte[] start = file.readRange(0, (int) Math.min(file.getSizeBytes(), MAX_START_BYTES));
     Compression format = Compression.findFormat(new String(start, StandardCharsets.ISO_8859_1));
     if (format == null) {
       return start;
-    } else if (format == Compression.XZ || format == Compression.ZIP) {
-      return new byte[0];
     }
-    try (InputStream stored = file.openStream();
-        InputStream text = format.decompress(stored, file)) {
-      return text.readNBytes(MAX_START_BYTES);
+    try (InputStream stored = file.openStream()) {
+      return format.decompressStart(stored, file, MAX_START_BYTES);
     } catch (IOException _) {
       // A damaged file has no header, and the scan of a shard reports the damage.
       return new byte[0];

@@ -8,9 +8,18 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tukaani.xz.LZMA2Options;
+import org.tukaani.xz.XZOutputStream;
 
 class FileHeadersTest {
   @TempDir Path directory;
@@ -25,6 +34,32 @@ class FileHeadersTest {
 
     assertThat(hashHeader(compressed)).isNotEmpty().isEqualTo(hashHeader(plain));
     assertThat(hashHeader(Files.writeString(plain, "id,lane\n\n"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100_000})
+  void readsTheHeadersOfXzAndZipFiles(int rowCount) throws IOException {
+    byte[] text =
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> row + ",x\n")
+            .collect(Collectors.joining("", "id,lane\n", ""))
+            .getBytes(UTF_8);
+    Path xz = directory.resolve("_b.txt.xz");
+    try (OutputStream output = new XZOutputStream(Files.newOutputStream(xz), new LZMA2Options(1))) {
+      output.write(text);
+    }
+    Path zip = directory.resolve("_c.zip");
+    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(zip))) {
+      output.putNextEntry(new ZipEntry("export/"));
+      output.putNextEntry(new ZipEntry("export/c.txt"));
+      output.write(text);
+    }
+
+    assertThat(hashHeader(Files.write(directory.resolve("a.csv"), text)))
+        .isNotEmpty()
+        .isEqualTo(hashHeader(xz))
+        .isEqualTo(hashHeader(zip));
+    assertThat(hashHeader(Files.write(xz, Arrays.copyOf(Files.readAllBytes(xz), 12)))).isEmpty();
   }
 
   private static String hashHeader(Path path) {

@@ -9,12 +9,14 @@ import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
+import org.tukaani.xz.LZMA2InputStream;
 import org.tukaani.xz.XZInputStream;
 
 /** The compression formats of CSV files. Each reads all concatenated streams of a file. */
@@ -59,6 +61,17 @@ public enum Compression {
   }
 
   /**
+   * Returns the first {@code byteCount} bytes of the text, or of an archive's first table. Unlike
+   * {@link #decompress}, it needs neither much memory nor a local file, and detects no truncation.
+   */
+  public byte[] decompressStart(InputStream input, DataFile file, int byteCount)
+      throws IOException {
+    try (InputStream text = Decoders.openStart(this, input, file, byteCount)) {
+      return text.readNBytes(byteCount);
+    }
+  }
+
+  /**
    * Returns the last byte of its input in a read of its own. zstd-jni reports a truncated frame
    * only if it has read input since the end of the previous frame.
    */
@@ -84,6 +97,23 @@ public enum Compression {
     /** Twice what {@code xz -9} needs. */
     private static final int XZ_MEMORY_LIMIT_KIB = 132 << 10;
 
+    private static final int XZ_STREAM_HEADER_BYTES = 12;
+
+    static InputStream openStart(
+        Compression format, InputStream input, DataFile file, int byteCount) throws IOException {
+      return switch (format) {
+        // The dictionary that the file asks for can take 64 MiB, but no match precedes the text.
+        case XZ -> {
+          input.skipNBytes(XZ_STREAM_HEADER_BYTES);
+          // The first byte of a block header gives its size.
+          input.skipNBytes(4L * input.read() + 3);
+          yield new LZMA2InputStream(input, Math.max(byteCount, LZMA2InputStream.DICT_SIZE_MIN));
+        }
+        case ZIP -> openEntry(input, Decoders::isTableEntry);
+        default -> decompress(format, input, file);
+      };
+    }
+
     static InputStream decompress(Compression format, InputStream source, DataFile file)
         throws IOException {
       InputStream input = new BufferedInputStream(source, BUFFER_BYTES);
@@ -98,7 +128,7 @@ public enum Compression {
         case ZSTD -> Zstandard.decompress(new LastByteAloneInputStream(input));
         case BZIP2 -> new BZip2CompressorInputStream(input, /* decompressConcatenated= */ true);
         case XZ -> new XZInputStream(input, XZ_MEMORY_LIMIT_KIB);
-        case ZIP -> openEntry(input, findOnlyEntry(file));
+        case ZIP -> openEntry(input, findOnlyEntry(file)::equals);
       };
     }
 
@@ -111,11 +141,7 @@ public enum Compression {
       List<String> names;
       try (ZipFile archive =
           file.openLocalPath(path -> new ZipFile(path.toFile(), StandardCharsets.ISO_8859_1))) {
-        names =
-            archive.stream()
-                .map(ZipEntry::getName)
-                .filter(name -> !name.matches("__MACOSX/.*|(.*/)?(\\.[^/]*|_SUCCESS|)"))
-                .toList();
+        names = archive.stream().map(ZipEntry::getName).filter(Decoders::isTableEntry).toList();
       }
       if (names.contains("[Content_Types].xml") || names.contains("mimetype")) {
         throw InputErrors.createInvalidInput(
@@ -128,15 +154,20 @@ public enum Compression {
       return names.getFirst();
     }
 
-    private static InputStream openEntry(InputStream input, String name) throws IOException {
+    private static boolean isTableEntry(String name) {
+      return !name.matches("__MACOSX/.*|(.*/)?(\\.[^/]*|_SUCCESS|)");
+    }
+
+    private static InputStream openEntry(InputStream input, Predicate<String> nameFilter)
+        throws IOException {
       ZipInputStream archive = new ZipInputStream(input, StandardCharsets.ISO_8859_1);
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
-        if (entry.getName().equals(name)) {
+        if (nameFilter.test(entry.getName())) {
           return archive;
         }
       }
       archive.close();
-      throw new IOException("the zip archive lacks the content of " + name);
+      throw new IOException("the zip archive lacks the content of its file");
     }
   }
 }
