@@ -12,6 +12,7 @@
 
 **Cost.** Such a condition decodes each value as text; not timed.
 
-**Not changed.** `h = 0.1` matches no `float16` value, as in DuckDB. The column is read as `float`, and `h = 0.099975586` matches.
+**Float16.** `h = 0.1` matched no value either, as in DuckDB: the column had the type `float`, so the literal was rounded to 32 bits and the value to 16. The type is now `float16`, and the literal is rounded as the values were.
+Deciding by the value alone was rejected, since a 32-bit 0.5 would then equal 0.5001. A snapshot of an earlier release keeps `float`. The test is `ExpressionTest.roundsALiteralToTheFloat16OfItsColumn`.
 
 **The empty value.** A further tester noted that `b = '0x'` missed it, because the literal needed a digit. It now selects the empty value, and the text `0x` as before. `comparesBinaryValuesWithAnEmptyHexadecimalLiteral` failed before.

@@ -114,8 +114,7 @@ public final class LiteralComparison {
             NON_FINITE.matcher(literal).matches()
                 ? Double.valueOf(literal)
                 : checkLiteral(column.parseLiteral(test));
-        double bound =
-            type.kind() == DataType.Kind.FLOAT ? number.floatValue() : number.doubleValue();
+        double bound = roundLiteral(number, type);
         yield value -> Double.compare(ValueOrder.convertToDouble(type, value), bound + 0.0);
       }
       case UUID -> {
@@ -130,6 +129,13 @@ public final class LiteralComparison {
         yield value -> ValueOrder.convertToNumber(type, value).compareTo(bound);
       }
     };
+  }
+
+  private static double roundLiteral(Number number, DataType type) {
+    if (type.isFloat16()) {
+      return Float.float16ToFloat(Float.floatToFloat16(number.floatValue()));
+    }
+    return type.kind() == DataType.Kind.FLOAT ? number.floatValue() : number.doubleValue();
   }
 
   /** A database's text is text, even if it reads as a time. */

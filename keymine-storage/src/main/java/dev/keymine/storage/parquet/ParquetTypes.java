@@ -55,7 +55,7 @@ final class ParquetTypes {
           DataType.of(Kind.TEXT);
       case LogicalType.UuidType _ -> DataType.of(Kind.UUID);
       case LogicalType.IntervalType _ -> DataType.of(Kind.INTERVAL);
-      case LogicalType.Float16Type _ -> DataType.of(Kind.FLOAT);
+      case LogicalType.Float16Type _ -> DataType.FLOAT16;
       case LogicalType.DateType _ -> DataType.of(Kind.DATE);
       case LogicalType.IntType type when type.bitWidth() == Long.SIZE && !type.isSigned() ->
           DataType.of(Kind.UINT64);

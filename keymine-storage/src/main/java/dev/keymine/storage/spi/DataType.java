@@ -25,6 +25,9 @@ public record DataType(Kind kind, int precision, int scale, boolean keepsSignedZ
   public static final DataType INT64 = of(Kind.INT64);
   public static final DataType DOUBLE = of(Kind.DOUBLE);
 
+  /** Is read as the equal 32-bit value. A condition rounds its literal to 16 bits. */
+  public static final DataType FLOAT16 = new DataType(Kind.FLOAT, 3, 0);
+
   /** The smallest decimal that holds every signed or unsigned 128-bit integer. */
   public static final DataType WIDE_INTEGER = new DataType(Kind.DECIMAL, 39, 0);
 
@@ -72,6 +75,9 @@ public record DataType(Kind kind, int precision, int scale, boolean keepsSignedZ
   }
 
   public static DataType parseName(String name) {
+    if (name.equals(FLOAT16.toString())) {
+      return FLOAT16;
+    }
     String[] parts = name.split("[(,)]", -1);
     Kind kind = Kind.valueOf(parts[0].toUpperCase(Locale.ROOT));
     if (parts.length == 1) {
@@ -90,8 +96,14 @@ public record DataType(Kind kind, int precision, int scale, boolean keepsSignedZ
     String name = kind.name().toLowerCase(Locale.ROOT);
     if (kind == Kind.DECIMAL) {
       return name + "(" + precision + "," + scale + ")";
+    } else if (isFloat16()) {
+      return name + Short.SIZE;
     }
     return scale == 0 ? name : name + "(" + scale + ")";
+  }
+
+  public boolean isFloat16() {
+    return kind == Kind.FLOAT && precision == FLOAT16.precision;
   }
 
   public boolean isFixedWidth() {
@@ -114,6 +126,9 @@ public record DataType(Kind kind, int precision, int scale, boolean keepsSignedZ
       int mergedScale = Math.max(scale, other.scale);
       int integerDigits = Math.max(precision - scale, other.precision - other.scale);
       return new DataType(Kind.DECIMAL, integerDigits + mergedScale, mergedScale);
+    }
+    if (areBothIn(other, Kind.FLOAT)) {
+      return isFloat16() ? other : this;
     }
     // The reader refuses an integer that no double equals. Signed and unsigned shards have merged
     // to a decimal.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.storage.TestTables;
+import dev.keymine.storage.spi.DataType;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -110,6 +111,22 @@ class ExpressionTest {
     TestTables.writeParquet(
         file, "SELECT unnest([unhex('01ff'), 'AB'::blob, '0xabcd'::blob]) b", "");
     assertThat(selectRows(file, "b = '" + literal + "'")).containsExactly(expectedIndex);
+  }
+
+  /** PyArrow has written the values 0.1, 0.2, 0.5 and 65504. */
+  @ParameterizedTest
+  @CsvSource({"h = 0.1,0", "h = 0.099975586,0", "h > 0.1 and h <= 0.2,1", "h > 0.5 and h < 1e9,3"})
+  void roundsALiteralToTheFloat16OfItsColumn(String where, int expectedIndex) {
+    assertThat(selectRows(Path.of("src/test/resources/float16.parquet"), where))
+        .containsExactly(expectedIndex);
+  }
+
+  @Test
+  void readsFloat16AsTheTypeOfAWiderShardOrAnEarlierSnapshot() {
+    DataType single = DataType.parseName("float");
+    assertThat(DataType.parseName(DataType.FLOAT16.toString())).isEqualTo(DataType.FLOAT16);
+    assertThat(List.of(single.merge(DataType.FLOAT16), DataType.FLOAT16.merge(single)))
+        .containsOnly(single);
   }
 
   @Test

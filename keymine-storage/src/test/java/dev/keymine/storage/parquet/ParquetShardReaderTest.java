@@ -475,7 +475,7 @@ class ParquetShardReaderTest {
   private static List<Object> normalizeNumbers(List<String> texts, String type) {
     Function<String, Object> parser =
         switch (type.replaceAll("\\(.*", "")) {
-          case "float" -> text -> Float.parseFloat(text.replace("nan", "NaN")) + 0.0f;
+          case "float", "float16" -> text -> Float.parseFloat(text.replace("nan", "NaN")) + 0.0f;
           case "double" -> text -> Double.parseDouble(text.replace("nan", "NaN")) + 0.0;
           case "decimal" -> BigDecimal::new;
           default -> text -> text;
