@@ -14,4 +14,18 @@
 
 **Cost.** A table with a constant, empty or sorted column has up to a million fields parsed once more, on one thread. That was within the variation of three runs on four public tables.
 
-**Left.** A column with fewer than two values in those fields still has no spacing (`HeuristicMissTest`, expected to fail).
+## One value in all those fields
+
+That is so in a table with one file for each store, or with a very large first store.
+
+**Fix.** The spacing decides only which of two equivalent columns is the id. If the job's sample has an integer column without a spacing and an equivalent one, `IdSpacings` reads 256 evenly spaced rows of that column from up to 16 shards.
+This also covers the snapshots of earlier releases.
+
+**Rejected.** Reading on when the snapshot is created: only the whole shard tells a long run from a constant, so every table with a column such as `year` would be parsed twice.
+Holding the job for a lost file: a profile outlasts that loss, so the shard is skipped, and at worst the role is what it was.
+
+**Tests.** `HeuristicMissTest.takesASortedColumnWithVeryLongRunsForAnId` and `takesAnIdWithOneValueInEachFileForAnIdButNotABudget`.
+
+**Cost.** One pass over up to 16 files, beside the search, and only on such a table.
+
+**Left.** The 16 shards must show five values. A column that is NULL in the first million fields has no kind, and gets its role from the length of its values.

@@ -15,5 +15,8 @@ The first that no two different rows break is real.
 
 **Beside an id.** A table of up to 24 columns whose keys all have one column now gets two such counts (`HeuristicMissTest.findsAKeyOfTwoSelectiveColumnsBesideAnId`).
 
-**Left.** In a wider table, or beside a composite key, the key is still missed. The sample cannot tell it from the many accidental pairs of selective columns of a wide table,
-and [counting six of those](real-rules.md#decision) took 25 s on 640 million rows. For the same reason it may not be among the four.
+**Wide tables.** The sample cannot tell the key from the many accidental pairs of selective columns, and [counting six of those](real-rules.md#decision) took 25 s on 640 million rows.
+But the exact search decides all of them. `FoundRules` therefore goes through the minimal keys of two or three columns, and adds up to four for which the table predicts twice the threshold of collisions, and the sample does not.
+The prediction takes values to be equally frequent, which gives the fewest pairs. It needs only the value counts, which a checkpoint keeps with the rules, so it costs no scan and no screen (`HeuristicMissTest.findsAKeyOfTwoSelectiveColumnsInAWideTable`).
+
+**Left.** Such a key that duplicates already break is no minimal key. Beside another key in a wide table, or beside a composite key, only a count of each pair could find it. `--max-error` has no exact search, and so gets none of these keys.

@@ -46,4 +46,18 @@ Otherwise the comparison is inconclusive, unless the figures of the tables are e
 
 **Cost.** Each night of a very wide table without any known key has status 3.
 
-**Left.** Beside a key that holds, such as a generated id, a broken key that neither job has found is still not compared. Two results cannot show it, and status 3 would fail every table of over about 85 columns.
+## The same beside a key that holds
+
+A load that was doubled under new ids still passed, and status 3 for every truncated list would have failed each night of every table of over about 85 columns.
+
+**Fix.** A level with too many left-hand sides for dependencies is now screened for keys alone, which are far fewer: their columns must have enough values. The key is then a rule, and is compared as any other.
+If even those are too many, the result records it (`RealRules.keysTruncated`), and a later table with other figures is inconclusive. So is one after a result without counted rules.
+
+**Rejected.** Passing a later table that has a minimal key without the id. That excludes whole copies, but not rows that were sent again with another time.
+
+**Test.** `RuleDiffCommandTest.doesNotPassMoreDuplicatesBesideAnIdInAWideTable`. Two earlier tests of an unjudged key got columns of 12 values in place of 9, since their key is now found.
+
+**Cost.** One more screen on tables of over about 85 columns. Status 3 on each changed night of a table with over 100,000 possible keys of three columns, or with over about 200 columns.
+The footer's boolean for a truncated list has a third value, which earlier builds read as true.
+
+**Left.** `diff` compares real rules. A broken key that is none, such as one of four columns beside an id, is compared only by a contract.

@@ -1,5 +1,6 @@
 package dev.keymine.cli;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.testsupport.ExpectedFailure;
@@ -66,11 +67,52 @@ class HeuristicMissTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "R11", message = "the role of a column with one value in the first rows")
   void takesASortedColumnWithVeryLongRunsForAnId() throws IOException {
     assertThat(runCommand("profile", writeSales(360_000), "--format", "contract"))
         .as("the role of a column with one value in the first rows")
         .contains("{lhs: [\"store_id\"], rhs: [\"store_name\"]");
+  }
+
+  @Test
+  void takesAnIdWithOneValueInEachFileForAnIdButNotABudget() throws IOException {
+    Path table = Files.createDirectory(directory.resolve("sales"));
+    SplittableRandom random = new SplittableRandom(1);
+    for (int store = 0; store < 40; store++) {
+      String prefix =
+          "%d,S%d,%d,"
+              .formatted(5001 + store, store * store * store, random.nextInt(1000, 900_000));
+      writeTable(
+          "sales/part-" + store,
+          "store_id,store_name,budget,quantity",
+          100,
+          row -> prefix + row % 7);
+    }
+    assertThat(runCommand("profile", table, "--format", "contract"))
+        .contains("{lhs: [\"store_id\"], rhs: [\"store_name\", \"budget\"]")
+        .doesNotContain("lhs: [\"budget\"]");
+  }
+
+  /** The other columns are as selective, and so are many of their pairs. */
+  @Test
+  void findsAKeyOfTwoSelectiveColumnsInAWideTable() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    int[] items =
+        IntStream.range(0, 20_000)
+            .flatMap(_ -> random.ints(0, 20_000).distinct().limit(12))
+            .toArray();
+    Path ratings =
+        writeTable(
+            "ratings",
+            "id,user,item" + IntStream.range(0, 24).mapToObj(i -> ",x" + i).collect(joining()),
+            items.length,
+            row ->
+                "%d,%d,%d,".formatted(row, row / 12, items[row])
+                    + IntStream.range(0, 24)
+                        .mapToObj(i -> Integer.toString(random.nextInt(20_000 * (1 + i))))
+                        .collect(joining(",")));
+    assertThat(runCommand("profile", ratings, "--max-lhs=2", "--format", "contract"))
+        .contains("{columns: [\"id\"]", "{columns: [\"user\", \"item\"]")
+        .doesNotContainPattern("\\{columns: .*\"x\\d+\"");
   }
 
   /** By chance, 70 pairs of the table would collide, and one or two of the sample. */

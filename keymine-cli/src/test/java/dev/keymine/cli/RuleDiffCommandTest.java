@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code diff} passes only the rules that the later job has proven to be no worse. */
 class RuleDiffCommandTest {
@@ -68,8 +70,34 @@ class RuleDiffCommandTest {
         3,
         "their duplicates were not compared");
     assertDiff(before, before, 0, "No change was found");
+  }
+
+  /** With 9 values, few triples can be keys, and those are searched. With 12, too many can. */
+  @ParameterizedTest
+  @CsvSource({"9, 4, 0, '(store, sku, day)'", "12, 3, 3, has not searched all keys"})
+  void doesNotPassMoreDuplicatesBesideAnIdInAWideTable(
+      int valueCount, int doubledStatus, int repairedStatus, String expectedText)
+      throws IOException {
+    List<String> keys =
+        IntStream.range(0, 2000)
+            .mapToObj(row -> row % 10 + "," + row / 10 % 10 + "," + row / 100)
+            .toList();
+    List<String> rows = widenRows(keys, 100, valueCount);
+    String header = "id,store,sku,day" + widenHeader(100);
+    Path before = saveProfile("before", header, addIds(addCopies(rows, 5)), "--max-lhs=3");
+
     assertDiff(
-        before, saveProfile("repaired", header, rows.subList(0, 2000), "--max-lhs=3"), 0, "No ");
+        before,
+        saveProfile("doubled", header, addIds(addCopies(rows, 2000)), "--max-lhs=3"),
+        doubledStatus,
+        expectedText);
+    assertDiff(before, before, 0, "No change was found");
+    assertDiff(
+        before, saveProfile("repaired", header, addIds(rows), "--max-lhs=3"), repairedStatus, "");
+  }
+
+  private static List<String> addIds(List<String> rows) {
+    return IntStream.range(0, rows.size()).mapToObj(row -> row + "," + rows.get(row)).toList();
   }
 
   @Test
@@ -187,11 +215,18 @@ class RuleDiffCommandTest {
     return String.join("", IntStream.range(0, columnCount).mapToObj(i -> ",x" + i).toList());
   }
 
+  /** Any three of the columns have enough values to be a key of 2,000 rows. */
   private static List<String> widenRows(List<String> rows, int columnCount) {
+    return widenRows(rows, columnCount, 12);
+  }
+
+  private static List<String> widenRows(List<String> rows, int columnCount, int valueCount) {
     SplittableRandom random = new SplittableRandom(1);
     return rows.stream()
         .map(row ->
-            row + String.join("", random.ints(columnCount, 0, 9).mapToObj(i -> "," + i).toList()))
+            row
+                + String.join(
+                    "", random.ints(columnCount, 0, valueCount).mapToObj(i -> "," + i).toList()))
         .toList();
   }
 

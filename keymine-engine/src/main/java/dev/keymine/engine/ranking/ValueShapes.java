@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a {@link ColumnShape} from formatted values, so that all file formats agree on it. */
-final class ValueShapes {
+public final class ValueShapes {
   /** The distinct values that decide the kind. */
   private static final int CLASSIFIED_COUNT = 24;
 
@@ -45,7 +46,7 @@ final class ValueShapes {
   private static final double MIN_CODE_SPACING = 10_000;
 
   /** The gaps of fewer values often have a common divisor by chance. */
-  private static final int MIN_SPACED_COUNT = 5;
+  public static final int MIN_SPACED_COUNT = 5;
 
   private static final int MAX_COUNTER_VALUE = 100;
 
@@ -57,6 +58,19 @@ final class ValueShapes {
   /** Describes a column by its first {@code values} that are not NULL, in file order. */
   static ColumnShape describeValues(List<String> values, List<String> fieldPath) {
     return measureValues(values, fieldPath).withOrigin(ValueOrigins.classifyValues(values));
+  }
+
+  /**
+   * Returns {@code shape} with the spacing of {@code values}, which are of rows from all parts of
+   * the table, or unchanged if they are too few or no integers.
+   */
+  public static ColumnShape addSpacing(ColumnShape shape, List<String> values) {
+    ColumnShape measured = measureValues(values, shape.fieldPath());
+    int valueCount = new HashSet<>(values).size();
+    return measured.kind() == Kind.INTEGER && valueCount >= MIN_SPACED_COUNT
+        ? new ColumnShape(
+            Kind.INTEGER, measured.valueSpacing(), shape.fieldPath(), valueCount, shape.origin())
+        : shape;
   }
 
   private static ColumnShape measureValues(List<String> values, List<String> fieldPath) {

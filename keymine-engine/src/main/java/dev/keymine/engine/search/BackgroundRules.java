@@ -5,12 +5,15 @@ import dev.keymine.common.BackgroundTask;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.rule.discovery.FoundRules;
 import dev.keymine.engine.rule.discovery.GroupSample;
 import dev.keymine.engine.rule.discovery.GroupSampler;
 import dev.keymine.engine.rule.driver.RuleDiscovery;
 import dev.keymine.engine.search.state.SearchState;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.ProfileResult;
 import dev.keymine.lattice.RealRule;
 import dev.keymine.lattice.RealRules;
 import java.util.List;
@@ -33,7 +36,7 @@ final class BackgroundRules {
   private volatile @Nullable Attempt attempt;
 
   /** A checkpoint reads it without waiting for the report of an interim result. */
-  private volatile @Nullable RealRules rules;
+  private volatile @Nullable FoundRules rules;
 
   @GuardedBy("this")
   private @Nullable JobOutcome interimOutcome;
@@ -43,7 +46,7 @@ final class BackgroundRules {
     final boolean overlapsSearch;
     final Semaphore endPermit = new Semaphore(0);
     final CompletableFuture<RuleDiscovery.Seed> seed = new CompletableFuture<>();
-    final BackgroundTask<Optional<RealRules>> task;
+    final BackgroundTask<Optional<FoundRules>> task;
 
     Attempt(boolean overlapsSearch) {
       this.overlapsSearch = overlapsSearch;
@@ -51,7 +54,7 @@ final class BackgroundRules {
       task = new BackgroundTask<>(() -> runAttempt(sample));
     }
 
-    private Optional<RealRules> runAttempt(@Nullable GroupSample sample) {
+    private Optional<FoundRules> runAttempt(@Nullable GroupSample sample) {
       try {
         return session.statistics.measureTime(
             "rule_microseconds",
@@ -61,12 +64,12 @@ final class BackgroundRules {
       }
     }
 
-    private RealRules findRules(@Nullable GroupSample earlySample) {
+    private FoundRules findRules(@Nullable GroupSample earlySample) {
       GroupSample sample = earlySample == null ? collectSample() : earlySample;
       if (!overlapsSearch) {
         Futures.await(seed);
       }
-      RealRules found =
+      FoundRules found =
           RuleDiscovery.findRules(session, sample, sampleMemoryBytes, () -> Futures.await(seed));
       publishRules(found);
       return found;
@@ -80,7 +83,7 @@ final class BackgroundRules {
   }
 
   /** Adopts the rules of a checkpoint, if it has them. No attempt may be running. */
-  void restoreRules(@Nullable RealRules saved) {
+  void restoreRules(@Nullable FoundRules saved) {
     rules = saved == null ? rules : saved;
   }
 
@@ -120,8 +123,8 @@ final class BackgroundRules {
   /** As {@link #awaitRules}, and returns the rules, or none if they lacked memory. */
   List<RealRule> awaitRuleList() {
     awaitRules();
-    RealRules found = rules;
-    return found == null ? List.of() : found.rules();
+    FoundRules found = rules;
+    return found == null ? List.of() : found.rules().rules();
   }
 
   /** As {@link #awaitRules}, for any thread, which does not learn of a failure. */
@@ -141,21 +144,32 @@ final class BackgroundRules {
   }
 
   /** Returns null until an attempt has succeeded. */
-  @Nullable RealRules getRules() {
+  @Nullable FoundRules getRules() {
     return rules;
+  }
+
+  /** Returns {@code result} with the rules, if they are known. It has {@code lowBlocks}. */
+  ProfileResult addRules(ProfileResult result, List<ItemBlock> lowBlocks) {
+    FoundRules found = rules;
+    return found == null ? result : result.withRules(found.addVerifiedKeys(result, lowBlocks));
+  }
+
+  @Nullable RealRules findCountedRules() {
+    FoundRules found = rules;
+    return found == null ? null : found.rules();
   }
 
   /** Reports {@code outcome} with the rules, and again once they are found if they are not yet. */
   synchronized void reportInterimResult(JobOutcome outcome) {
-    RealRules found = rules;
+    FoundRules found = rules;
     interimOutcome = found == null ? outcome : null;
     session.listener.reportInterimResult(
-        found == null
+        found == null || outcome.result().rules() != null
             ? outcome
             : new JobOutcome(
                 outcome.partialReason(),
                 outcome.unreachableShards(),
-                outcome.result().withRules(found),
+                outcome.result().withRules(found.rules()),
                 session.statistics.getStatistics()));
   }
 
@@ -163,7 +177,7 @@ final class BackgroundRules {
     return GroupSampler.collectSample(session, columnIndexes, sampleMemoryBytes);
   }
 
-  private synchronized void publishRules(RealRules found) {
+  private synchronized void publishRules(FoundRules found) {
     rules = found;
     if (interimOutcome != null) {
       reportInterimResult(interimOutcome);

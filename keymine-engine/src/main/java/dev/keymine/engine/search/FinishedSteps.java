@@ -1,6 +1,6 @@
 package dev.keymine.engine.search;
 
-import dev.keymine.lattice.RealRules;
+import dev.keymine.engine.rule.discovery.FoundRules;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param hasTriedSingleChecks whether the witnesses, probes and checks have given way to the passes
  */
 public record FinishedSteps(
-    @Nullable RealRules rules, boolean hasTriedSingleChecks, boolean hasDecidedNearRules) {
+    @Nullable FoundRules rules, boolean hasTriedSingleChecks, boolean hasDecidedNearRules) {
   public static final FinishedSteps NONE = new FinishedSteps(null, false, false);
 
-  FinishedSteps withRules(@Nullable RealRules foundRules) {
+  FinishedSteps withRules(@Nullable FoundRules foundRules) {
     return new FinishedSteps(foundRules, hasTriedSingleChecks, hasDecidedNearRules);
   }
 

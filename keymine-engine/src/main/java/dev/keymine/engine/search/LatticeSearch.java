@@ -171,18 +171,19 @@ final class LatticeSearch implements AutoCloseable {
       lhsStatistics =
           LhsRanker.rankLeftHandSides(session, state, rankingSample, null, List.of(), List::of);
     }
-    return new ProfileResult(
-        RuleDiscovery.describeColumns(session),
-        session.rowCount,
-        selectedColumns,
-        session.options.keysOnly(),
-        session.options.nullsDistinct(),
-        constants,
-        space == null ? List.of(new int[0]) : space.classes(),
-        blocks,
-        Math.min(getCheckedLevel(), selectedColumns.length),
-        lhsStatistics,
-        rules.getRules());
+    ProfileResult result =
+        new ProfileResult(
+            RuleDiscovery.describeColumns(session),
+            session.rowCount,
+            selectedColumns,
+            session.options.keysOnly(),
+            session.options.nullsDistinct(),
+            constants,
+            space == null ? List.of(new int[0]) : space.classes(),
+            blocks,
+            Math.min(getCheckedLevel(), selectedColumns.length),
+            lhsStatistics);
+    return rules.addRules(result, results == null ? List.of() : results.lowBlocks());
   }
 
   @Override
@@ -243,11 +244,11 @@ final class LatticeSearch implements AutoCloseable {
       searchLevels(sample);
     } catch (ResultTooLargeException e) {
       rankItems(sample);
-      CoverVerifier.verifyCover(session, Objects.requireNonNull(state), rules.getRules());
+      CoverVerifier.verifyCover(session, Objects.requireNonNull(state), rules.findCountedRules());
       throw e;
     }
     rankItems(sample);
-    CoverVerifier.verifyCover(session, Objects.requireNonNull(state), rules.getRules());
+    CoverVerifier.verifyCover(session, Objects.requireNonNull(state), rules.findCountedRules());
     ranked = true;
     if (!hasDroppedSets) {
       history.saveBaseline(Objects.requireNonNull(state));

@@ -194,7 +194,8 @@ public record ResultDiff(
 
   /**
    * A broken key is no item, so only the rules compare it. If the earlier job may have missed one,
-   * the later table passes only with equal figures, or with a key and no unknown broken one.
+   * the later table passes with equal figures. Otherwise it needs a key and no unknown broken one,
+   * and the earlier job must have searched all keys that are rules beside another key.
    */
   private static Optional<String> findUncomparedDuplicates(
       ResultReader before, TableRules beforeRules, ResultReader after) {
@@ -218,7 +219,12 @@ public record ResultDiff(
             "the key (%s) is broken by %s, and the earlier job has not counted it"
                 .formatted(
                     Names.formatNames(key.lhs()),
-                    Phrases.formatCount(key.violationCount(), "row", "rows")));
+                    Phrases.formatCount(key.violationCount(), "row", "rows")))
+        .or(() ->
+            searched == null || searched.keysTruncated()
+                ? Optional.of(
+                    "the earlier job has not searched all keys of up to 3 columns, so the duplicates of a broken one were not compared; profile fewer columns, or run 'keymine check' with the table's keys")
+                : Optional.empty());
   }
 
   /** Compares the counts of rows and NULLs, and the lengths of the values. */

@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 record ResultFooter(
     ProfileResult header, ItemCounts counts, String checksum, List<BlockEntry> blocks) {
+  /** A value of the byte that was the boolean {@link RealRules#truncated} in release 0.5.0. */
+  private static final int KEYS_TRUNCATED = 1;
+
+  private static final int OTHERS_TRUNCATED = 2;
 
   byte[] encode() throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -93,7 +97,8 @@ record ResultFooter(
       output.writeUTF(rule.repeatedRows().name());
     }
     output.writeInt(rules.searchedLevel());
-    output.writeBoolean(rules.truncated());
+    output.writeByte(
+        rules.keysTruncated() ? KEYS_TRUNCATED : rules.truncated() ? OTHERS_TRUNCATED : 0);
   }
 
   /** Decodes {@code bytes}, whose checksum the caller has verified. */
@@ -141,12 +146,12 @@ record ResultFooter(
       columns.set(i, columns.get(i).withShape(shape));
     }
     if (version > 2 && input.readBoolean()) {
+      List<RealRule> rules = readList(input, in -> readRule(in, version));
+      int searchedLevel = input.readInt();
+      int truncation = input.readByte();
       header =
           header.withRules(
-              new RealRules(
-                  readList(input, in -> readRule(in, version)),
-                  input.readInt(),
-                  input.readBoolean()));
+              new RealRules(rules, searchedLevel, truncation != 0, truncation == KEYS_TRUNCATED));
     }
     return new ResultFooter(header, counts, checksum, blocks);
   }

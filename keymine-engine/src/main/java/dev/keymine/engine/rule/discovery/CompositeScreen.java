@@ -70,6 +70,7 @@ final class CompositeScreen {
   /** By the lower and the higher rank; null if no larger LHS contains the two. */
   private final @Nullable Subset[][] pairSubsets;
 
+  private boolean hasMeasuredPairs;
   private boolean hasOmittedKeys;
 
   /** One or two columns, and what they are known to determine. */
@@ -158,7 +159,7 @@ final class CompositeScreen {
 
   /**
    * Returns the candidates with {@code lhsSize} columns, or null if there are too many left-hand
-   * sides. The sizes must be 2, 3 and so on.
+   * sides. The sizes must be 2, 3 and so on, and one that returned null may be repeated.
    */
   @Nullable List<Candidate> screenLevel(
       int lhsSize, RowGroups rows, RuleSet rules, boolean includesDependencies) {
@@ -201,6 +202,9 @@ final class CompositeScreen {
 
   /** Fills {@link #pairSubsets}, unless their rates take too much memory. */
   private boolean measurePairs(RowGroups rows, RuleSet rules) {
+    if (hasMeasuredPairs) {
+      return true;
+    }
     long[] rateCount = {0};
     Level pairs = new Level(2, rhsColumns.length > 0, 0);
     if (!visitLevel(pairs, (_, _, _) -> (rateCount[0] += judge.columnCount) <= MAX_RATE_COUNT)) {
@@ -211,6 +215,7 @@ final class CompositeScreen {
             columns.length,
             () -> new LhsScreen(judge.sample, singles.signatures),
             (screen, rank) -> measurePairs(screen, rank, rows, rules));
+    hasMeasuredPairs = true;
     return true;
   }
 

@@ -58,6 +58,7 @@ final class CompositeSearch {
   private RowGroups rows;
   private int searchedLevel = 1;
   private boolean truncated;
+  private boolean keysTruncated;
 
   CompositeSearch(
       RuleJudge judge,
@@ -86,7 +87,12 @@ final class CompositeSearch {
         && addLevel(screen, level, keysOnly)) {
       searchedLevel = level++;
     }
-    truncated |= searchedLevel < Math.min(maxLhsSize, RealRules.MAX_LEVEL);
+    if (level <= Math.min(maxLhsSize, RealRules.MAX_LEVEL)) {
+      truncated = true;
+      // Far fewer left-hand sides can be keys, and only a known key's duplicates can be compared.
+      boolean hasAllKeys = !keysOnly && addLevel(screen, level, /* keysOnly= */ true);
+      keysTruncated |= !hasAllKeys || level < Math.min(maxLhsSize, RealRules.MAX_LEVEL);
+    }
     removeExplainedRules();
     if (searchedLevel == RealRules.MAX_LEVEL) {
       addLongKeys(screen, Math.min(maxLhsSize, MAX_KEY_SIZE));
@@ -166,6 +172,11 @@ final class CompositeSearch {
     return truncated;
   }
 
+  /** See {@link RealRules#keysTruncated}. */
+  boolean areKeysTruncated() {
+    return keysTruncated;
+  }
+
   private List<Candidate> selectCandidates(List<Candidate> candidates, boolean keys) {
     List<Candidate> open =
         candidates.stream()
@@ -181,9 +192,15 @@ final class CompositeSearch {
         keys
             ? MAX_KEY_COUNT - listCompositeKeys().size()
             : Math.min(MAX_TESTED_COUNT, MAX_TESTED_ROW_COUNT / Math.max(1, rows.getRowCount()));
-    truncated |=
-        open.size() > limit && open.get(limit).violationRatio() <= Evidence.MAX_VIOLATION_RATIO;
+    if (open.size() > limit && open.get(limit).violationRatio() <= Evidence.MAX_VIOLATION_RATIO) {
+      recordOmission(open.get(limit).rule());
+    }
     return open.subList(0, Math.min(open.size(), limit));
+  }
+
+  private void recordOmission(Proposal rule) {
+    truncated = true;
+    keysTruncated |= rule.isKey() && rule.lhs().size() <= RealRules.MAX_LEVEL;
   }
 
   private void addKeys(List<Candidate> candidates) {
@@ -231,7 +248,7 @@ final class CompositeSearch {
             .toList()) {
       Proposal rule = candidate.rule();
       if (accepted.size() == MAX_ACCEPTED_COUNT) {
-        truncated = true;
+        recordOmission(rule);
       } else if (!rules.implies(rule)
           && (added.stream().noneMatch(other -> other.rhs() == rule.rhs())
               || compute.call(() -> isReal.test(rule)))) {

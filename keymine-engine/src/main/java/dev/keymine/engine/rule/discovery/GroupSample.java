@@ -1,6 +1,7 @@
 package dev.keymine.engine.rule.discovery;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Uniformly sampled rows, and the rows of some values of each selective column, in random order. It
@@ -14,6 +15,9 @@ import java.util.List;
 public record GroupSample(int rowCount, int[] uniformIds, List<Column> columns, long[] positions) {
   /** The id of NULL. */
   static final int NULL_ID = 0;
+
+  /** The estimates of two equivalent columns differ by at most this share. */
+  private static final double MAX_VALUE_COUNT_DEVIATION = 0.25;
 
   GroupSample(int rowCount, int[] uniformIds, List<Column> columns) {
     this(rowCount, uniformIds, columns, new long[0]);
@@ -29,6 +33,29 @@ public record GroupSample(int rowCount, int[] uniformIds, List<Column> columns, 
 
   public int[] listTableIndexes() {
     return columns.stream().mapToInt(Column::tableIndex).toArray();
+  }
+
+  /**
+   * Returns whether the {@code column}-th column has at least {@code minValueCount} values, and
+   * another column has nearly one value for each of them.
+   */
+  public boolean hasEquivalentColumn(int column, int minValueCount) {
+    if (columns.get(column).valueCount < minValueCount) {
+      return false;
+    }
+    RowGroups rows = RowGroups.of(IntStream.range(0, rowCount).toArray());
+    RowGroups groups = rows.refineGroups(getIds(column));
+    int[] counters = new int[rowCount + 1];
+    double maxViolationCount = Proposal.MAX_DEPENDENCY_VIOLATION_SHARE * groups.getRowCount();
+    return columns.stream()
+        .filter(other ->
+            other.tableIndex != columns.get(column).tableIndex
+                && Math.abs(other.valueCount - columns.get(column).valueCount)
+                    <= MAX_VALUE_COUNT_DEVIATION * other.valueCount)
+        .anyMatch(other ->
+            groups.countViolations(other.ids, counters) <= maxViolationCount
+                && rows.refineGroups(other.ids).countViolations(getIds(column), counters)
+                    <= maxViolationCount);
   }
 
   int[] getIds(int column) {

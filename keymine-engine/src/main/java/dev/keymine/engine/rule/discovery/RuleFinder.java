@@ -30,7 +30,8 @@ public final class RuleFinder {
 
   /**
    * A table of up to this many columns whose keys may all be generated ids gets some counts for a
-   * natural key. A wider one has too many accidental pairs of selective columns.
+   * natural key. A wider one has too many accidental pairs of selective columns, and gets only the
+   * keys that hold; see {@link FoundRules}.
    */
   private static final int MAX_NARROW_COLUMN_COUNT = 24;
 
@@ -55,7 +56,8 @@ public final class RuleFinder {
       Function<List<Candidate>, List<List<Tally>>> countViolations,
       BiFunction<int[], List<CountViolations.Group>, GroupSample> fetchGroups) {}
 
-  private record Search(List<Proposal> proposals, CompositeSearch composites) {}
+  private record Search(
+      List<Proposal> proposals, SingleColumnSearch singles, CompositeSearch composites) {}
 
   /** {@code columns} is by table index. No rule has over {@code maxViolationCount} violations. */
   public RuleFinder(
@@ -72,7 +74,7 @@ public final class RuleFinder {
     counts = new RuleCounts(job, judge, rows, table, maxViolationCount);
   }
 
-  public RealRules findRules() {
+  public FoundRules findRules() {
     Set<Proposal> refutedKeys = new LinkedHashSet<>();
     for (int round = 1; ; round++) {
       Search search = searchSample();
@@ -83,12 +85,27 @@ public final class RuleFinder {
       boolean hasLostPremise =
           search.proposals.stream().anyMatch(rule -> counts.isRefuted(rule) && isPremise(rule));
       if (!hasLostPremise || round == MAX_ROUND_COUNT) {
-        return new RealRules(
-            completeRules(search, refutedKeys),
-            search.composites.getSearchedLevel(),
-            search.composites.isTruncated() || hasLostPremise);
+        return new FoundRules(
+            new RealRules(
+                completeRules(search, refutedKeys),
+                search.composites.getSearchedLevel(),
+                search.composites.isTruncated() || hasLostPremise,
+                search.composites.areKeysTruncated() || hasLostPremise),
+            listValueCounts(search.singles),
+            (double) Arrays.stream(judge.sample.uniformIds()).sum() / job.rowCount);
       }
     }
+  }
+
+  /** Returns {@link FoundRules#valueCounts}. */
+  private long[] listValueCounts(SingleColumnSearch singles) {
+    long[] valueCounts = new long[job.snapshot.schema().columns().size()];
+    for (int column : singles.listRepresentatives()) {
+      if (judge.getRole(column) != ColumnRole.MEASURE && !judge.isOptional(column)) {
+        valueCounts[judge.getTableIndex(column)] = judge.getValueCount(column);
+      }
+    }
+    return valueCounts;
   }
 
   /** Returns the confirmed proposals, with the rules that only their counts show. */
@@ -141,7 +158,7 @@ public final class RuleFinder {
       }
     }
     proposals.removeIf(rule -> job.options.keysOnly() && !rule.isKey());
-    return new Search(proposals, composites);
+    return new Search(proposals, singles, composites);
   }
 
   /**

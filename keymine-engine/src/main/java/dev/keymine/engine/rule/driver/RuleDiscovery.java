@@ -4,6 +4,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.rule.discovery.FoundRules;
 import dev.keymine.engine.rule.discovery.GroupSample;
 import dev.keymine.engine.rule.discovery.GroupSampler;
 import dev.keymine.engine.rule.discovery.RuleFinder;
@@ -53,7 +54,7 @@ public final class RuleDiscovery {
   }
 
   /** Returns the rules that {@code sample} suggests. Only their counts wait for {@code seed}. */
-  public static RealRules findRules(
+  public static FoundRules findRules(
       ClusterSession session, GroupSample sample, long memoryBytes, Supplier<Seed> seed) {
     return runFinder(
         session,
@@ -72,12 +73,13 @@ public final class RuleDiscovery {
         session.rowCount < 2 || session.options.maxLhs() == 0
             ? new RealRules(List.of(), 0, false)
             : runFinder(
-                session,
-                GroupSampler.collectSample(session, columnIndexes, memoryBytes),
-                memoryBytes,
-                maxViolationCount,
-                (_, _) -> false,
-                candidates -> RuleCounter.create(session, candidates, COUNTER_MEMORY_BYTES));
+                    session,
+                    GroupSampler.collectSample(session, columnIndexes, memoryBytes),
+                    memoryBytes,
+                    maxViolationCount,
+                    (_, _) -> false,
+                    candidates -> RuleCounter.create(session, candidates, COUNTER_MEMORY_BYTES))
+                .rules();
     return ProfileResult.ofRules(
         columns,
         session.rowCount,
@@ -87,7 +89,7 @@ public final class RuleDiscovery {
         rules);
   }
 
-  private static RealRules runFinder(
+  private static FoundRules runFinder(
       ClusterSession session,
       GroupSample sample,
       long memoryBytes,
@@ -101,9 +103,10 @@ public final class RuleDiscovery {
             (lhs, groups) ->
                 GroupSampler.collectGroups(
                     session, sample.listTableIndexes(), memoryBytes, lhs, groups));
-    return new RuleFinder(
-            session, sample, describeColumns(session, shape -> shape), maxViolationCount, table)
-        .findRules();
+    List<ColumnStatistics> columns =
+        IdSpacings.measureMissingSpacings(
+            session, sample, describeColumns(session, shape -> shape));
+    return new RuleFinder(session, sample, columns, maxViolationCount, table).findRules();
   }
 
   /** Returns the figures of every table column, which are 0 before the table is encoded. */
