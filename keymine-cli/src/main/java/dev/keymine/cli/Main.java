@@ -24,6 +24,7 @@ import dev.keymine.cli.result.ResultCommand;
 import dev.keymine.cli.snapshot.SeriesCommand;
 import dev.keymine.cli.snapshot.SnapshotCommand;
 import dev.keymine.cli.snapshot.UploadCommand;
+import dev.keymine.common.CarrierWatchdog;
 import dev.keymine.common.Version;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +55,7 @@ public final class Main implements RootCommand {
   }
 
   public static void main(String[] arguments) {
+    CarrierWatchdog.startWatching();
     int status = execute(ProcessEnvironment.createDefault(), arguments);
     // System.exit looks for a logger in every jar. Commands leave only daemon threads behind.
     if (status != ExitStatus.SUCCESS) {

@@ -2,9 +2,8 @@ package dev.keymine.testing;
 
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import dev.keymine.common.CarrierWatchdog;
 import dev.keymine.common.Futures;
-import java.io.File;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +15,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Runs a property for many seeds in parallel. {@code -Dkeymine.firstSeed} and {@code
@@ -38,33 +36,10 @@ final class SeedRunner {
   }
 
   static {
-    loadProductClasses();
+    CarrierWatchdog.startWatching(); // As the keymine command does.
   }
 
   private SeedRunner() {}
-
-  /**
-   * A virtual thread keeps its carrier while it waits for a class. If all carriers do, and the
-   * loading thread needs a monitor for which another virtual thread is next, JDK 25 deadlocks. A
-   * node has these classes in its AOT cache. See journal/bug-h51-class-loading-deadlock.md.
-   */
-  private static void loadProductClasses() {
-    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-      if (entry.matches(".*/keymine-(common|lattice|storage|rpc|engine)/target/classes")) {
-        try (Stream<Path> files = Files.walk(Path.of(entry))) {
-          for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
-            String name = Path.of(entry).relativize(file).toString().replace('/', '.');
-            Class.forName(
-                name.substring(0, name.lastIndexOf('.')),
-                /* initialize= */ false,
-                SeedRunner.class.getClassLoader());
-          }
-        } catch (IOException | ClassNotFoundException e) {
-          throw new IllegalStateException("Cannot load the classes of " + entry, e);
-        }
-      }
-    }
-  }
 
   /** Returns whether the seeds are the default ones, whose coverage a test may assert. */
   static boolean usesDefaultSeeds() {
