@@ -18,6 +18,20 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class ToleranceLimitTest {
   @TempDir Path root;
 
+  /** No worker runs, so no watermark shows the loss. */
+  @Test
+  @ExpectedFailure(bug = "K18", message = "the acknowledged values")
+  void keepsCommitWhenBothOfItsDisksAreOld() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      for (String id : commitOnBareMajority(cluster)) {
+        cluster.restoreDisk(id);
+      }
+      assertThat(cluster.getState(cluster.startAll()).getValues())
+          .as("the acknowledged values")
+          .contains("x");
+    }
+  }
+
   @Test
   @ExpectedFailure(bug = "K19", message = "the acknowledged values")
   void keepsCommitWhenItsLastDiskIsExcluded() throws IOException {

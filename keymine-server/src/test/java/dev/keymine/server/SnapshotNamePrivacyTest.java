@@ -2,6 +2,7 @@ package dev.keymine.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.testsupport.ExpectedFailure;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -10,7 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SnapshotNamePrivacyTest {
   @Test
-  void tellsOnlyThatAPrivateNameIsInUse(@TempDir Path directory) throws Exception {
+  @ExpectedFailure(bug = "K40", message = "[409: Snapshot 'layoffs' already exists]")
+  void hidesTheNameOfAPrivateSnapshot(@TempDir Path directory) throws Exception {
     try (TestApi api = new TestApi(new TestCluster(directory, 1, 1))) {
       String adminToken = api.getCluster().getAdminToken();
       String user =
@@ -21,10 +23,14 @@ class SnapshotNamePrivacyTest {
       TestApi.requireBody(api.sendBytes("POST", target + "layoffs", content, adminToken));
       TestApi.requireBody(api.sendBytes("POST", target + "unused", content, token));
 
-      HttpResponse<String> refusal = api.sendBytes("POST", target + "layoffs", content, token);
-      assertThat(refusal.statusCode()).isEqualTo(409);
-      assertThat(TestApi.MAPPER.readTree(refusal.body()).at("/error/message").asText())
-          .isEqualTo("Snapshot 'layoffs' already exists");
+      HttpResponse<String> response = api.sendBytes("POST", target + "layoffs", content, token);
+      // A refusal that tells more than the name's use is not the expected failure.
+      assertThat(response.statusCode())
+          .as(
+              "%d: %s",
+              response.statusCode(),
+              TestApi.MAPPER.readTree(response.body()).at("/error/message").asText())
+          .isEqualTo(200);
     }
   }
 }

@@ -17,6 +17,7 @@ import dev.keymine.rpc.security.NodeIdentity;
 import dev.keymine.rpc.socket.SocketTransport;
 import dev.keymine.rpc.socket.TransportConfig;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -56,6 +57,15 @@ class NodeTrustTest {
     while (!resources.isEmpty()) {
       resources.pop().close();
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K33", message = "the refusal of a worker that drives no job")
+  void refusesAWorkerThatDrivesNoJob() throws IOException {
+    startHolder();
+    assertAccepted(issueCredentials(COORDINATOR));
+
+    assertRefused(issueCredentials(PEER), "the refusal of a worker that drives no job");
   }
 
   @Test

@@ -25,6 +25,7 @@ import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyCluster.Resources;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.workload.Shape;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -44,6 +46,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches whose agree sets exceed the driver's memory, or whose result exceeds any disk. */
 @Timeout(300)
@@ -97,14 +100,21 @@ class OversizedSearchTest {
         .isEqualTo("result_too_large");
   }
 
-  @Test
-  void listsTheLowLevelsAfterTheListingOfAllLevelsHasFailed() throws IOException {
+  /** Within the delay, the forecast of the failed listing would find it too large. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void listsTheLowLevelsAfterTheListingOfAllLevelsHasFailed(int delaySeconds) throws IOException {
     startCluster(createTableOfTriples(30), Resources.DEFAULT);
+    AtomicInteger dueDelaySeconds = new AtomicInteger();
     // This comes before the interim enumeration has started.
     cluster.network.setInterceptor(message -> {
       if (message.request() instanceof ResultRequests.EnumerateRegion request
           && request.region().maxSize() > 6) {
+        dueDelaySeconds.set(delaySeconds);
         throw new KeymineException(ErrorCode.DISK_FULL, "Injected failure");
+      }
+      if (message.request() instanceof ResultRequests.EnumerateRegion) {
+        Futures.sleep(Duration.ofSeconds(dueDelaySeconds.getAndSet(0)));
       }
       return cluster.network.deliverMessage(message);
     });
@@ -155,6 +165,44 @@ class OversizedSearchTest {
     assertThat(outcome.formatPartialReason()).isEqualTo(expectedReason);
     assertThat(outcome.result().checkedLevel()).isGreaterThan(6);
     assertThat(EngineScenario.listItems(outcome.result())).hasSize(setCount);
+  }
+
+  /** The job resumes from a finished search, and its clock stands still until the listing. */
+  @Test
+  @ExpectedFailure(bug = "H41", message = "the checked level at the timeout")
+  void keepsTheLowLevelsAtATimeoutInTheListingOfAPackedCover() throws IOException {
+    RandomTable table = createTableOfTriples(18);
+    // The driver can unpack 51 of the 54 agree sets.
+    startCluster(table, new Resources(64 << 20, Long.MAX_VALUE, 40 * 51));
+    saveCheckpoint(table, createUnmergedSpace(table.columnCount()), 54, PairRegion.UNLIMITED);
+    AtomicLong clockNanos = new AtomicLong();
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof ResultRequests.EnumerateRegion request
+          && request.region().maxSize() > 6) {
+        // The interim enumeration would start after 3 s.
+        Futures.sleep(Duration.ofSeconds(5));
+        clockNanos.set(Duration.ofDays(1).toNanos());
+      }
+      if (message.request() instanceof ResultRequests.EnumerateRegion && clockNanos.get() > 0) {
+        // The driver notices its timeout, and interrupts this request.
+        Futures.sleep(Duration.ofDays(1));
+      }
+      return cluster.network.deliverMessage(message);
+    });
+    SearchConfig config =
+        SearchConfig.builder()
+            .setMaxRegionItemCount(1000)
+            .setMaxUnpackedSetCount(8)
+            .setNanoClock(clockNanos::get)
+            .build();
+
+    JobOutcome outcome = cluster.runJob(DRIVER_ID, createTag("resumed", 2), snapshot, 1000, config);
+
+    assertThat(outcome.statistics().counters()).containsEntry("checkpoints_restored", 1L);
+    assertThat(outcome.formatPartialReason()).isEqualTo("timeout");
+    assertThat(outcome.result().checkedLevel())
+        .as("the checked level at the timeout")
+        .isGreaterThan(1);
   }
 
   @Test

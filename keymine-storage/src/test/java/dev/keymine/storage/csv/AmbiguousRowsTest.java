@@ -12,6 +12,7 @@ import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -126,18 +127,19 @@ class AmbiguousRowsTest {
 
   /** Only the meaning of the words distinguishes line 1 from the header {@code city,country}. */
   @Test
-  void takesTheFirstRowAsTheHeaderIfNoCheckObjects() throws IOException {
-    Path file = writeFile("Oslo,Norway\nLima,Peru\nCusco,Peru\n");
-    assertThat(TestTables.inferSchema(file).listNames()).containsExactly("Oslo", "Norway");
-    assertThat(readRows(file)).containsExactly(List.of("Lima", "Peru"), List.of("Cusco", "Peru"));
+  @ExpectedFailure(bug = "K7", message = "but was: [[\"Lima\", \"Peru\"], [\"Cusco\", \"Peru\"]]")
+  void keepsAFirstRowOfOrdinaryText() throws IOException {
+    assertThat(readRows(writeFile("Oslo,Norway\nLima,Peru\nCusco,Peru\n")))
+        .isEqualTo(
+            List.of(List.of("Oslo", "Norway"), List.of("Lima", "Peru"), List.of("Cusco", "Peru")));
   }
 
   /** {@code Yhteensa} is Finnish for total. A city of that name could have the same number. */
   @Test
-  void readsTotalsWithoutAKnownLabelAsARow() throws IOException {
-    assertThat(readRows(writeFile("city,n\nOulu,5\nTurku,9\nYhteensa,14\n")))
-        .hasSize(3)
-        .endsWith(List.of("Yhteensa", "14"));
+  @ExpectedFailure(bug = "K8", message = "Expecting code to raise a throwable")
+  void refusesAFinalRowOfTotalsWithAnUnknownLabel() throws IOException {
+    Path file = writeFile("city,n\nOulu,5\nTurku,9\nYhteensa,14\n");
+    assertThatThrownBy(() -> readRows(file)).hasMessageContaining("row of totals");
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.keymine.storage.TestTables;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSource;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -247,12 +248,13 @@ class DeltaTableTest {
 
   /** Nothing counts the action that would add the kept rows of a rewritten file. */
   @Test
-  void takesAValidCommitAsWhole() throws Exception {
+  @ExpectedFailure(bug = "W43", message = "Expecting code to raise a throwable")
+  void refusesAnOverwriteWithAPredicateThatLacksItsRewrittenFile() throws Exception {
     createTable("long", "");
     addRow(1, "");
     commitActions(
         "{'commitInfo':{'operation':'WRITE','operationParameters':{'mode':'Overwrite','predicate':'id = 0'},'operationMetrics':{'num_added_files':0,'num_removed_files':1}}}\n{'remove':{'path':'1.parquet','dataChange':true}}");
-    assertThat(readLines(null, null)).isEmpty();
+    assertThatThrownBy(() -> readLines(null, null)).hasMessageContaining("truncated");
   }
 
   @ParameterizedTest
