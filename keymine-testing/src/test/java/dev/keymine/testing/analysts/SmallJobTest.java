@@ -6,7 +6,6 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.WorkerEngine;
-import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOutcome;
@@ -41,8 +40,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Which workers receive rows and dictionary values in a job on a small table. */
 class SmallJobTest {
-  /** Too large for one gatherer, which takes an eighth of {@code maxWaveBytes}. */
-  private AnalystTable table = AnalystTable.create("table", 1, 200_000, 14);
+  /** Too large for one gatherer, which takes 8 MiB of codes for each thread. */
+  private AnalystTable table = AnalystTable.create("table", 1, 640_000, 14);
 
   @TempDir Path directory;
 
@@ -59,6 +58,15 @@ class SmallJobTest {
   void usesAtMostEightReducersOfThirtyTwoWorkers() {
     runJob(32, "");
     assertThat(reducerIds).hasSizeBetween(2, 8);
+  }
+
+  @Test
+  void usesOnlyTheDriversWorkerIfThatCanGatherTheTable() {
+    table = AnalystTable.create("table", 1, 200_000, 14);
+
+    runJob(32, "");
+
+    assertThat(reducerIds).containsExactly("worker-0");
   }
 
   @Test
@@ -83,6 +91,7 @@ class SmallJobTest {
 
   @Test
   void aHoldEndsWhenTheWorkerReturnsAndNotOnlyAfterTheEncoding() {
+    table = AnalystTable.create("table", 1, 200_000, 14);
     absentId = "worker-1";
     runJob(3, "");
     assertThat(heldDuringEncoding).containsExactly(false);
@@ -139,8 +148,7 @@ class SmallJobTest {
                     absentId = "";
                   }
                 }
-              },
-              SearchConfig.builder().setMaxWaveBytes(16 << 20).build());
+              });
       ItemCounts counts = ItemCounter.countItems(outcome.result());
       assertThat(counts.keyCount() + counts.dependencyCount())
           .isEqualTo(RefiningProfiler.profileTable(table.computeValueNumbers()).size());

@@ -100,6 +100,7 @@ class WebFailoverTest {
   void completesASignInOnceALeaderExists() throws IOException {
     JsonObject leader = getLeader();
     browser.openUrl(leader.getString("url"));
+    long termCount = countLeaderTerms(leader.getString("id"));
     for (LocalCluster.Node node : cluster.listNodes()) {
       if (node.role().equals("coordinator") && !node.id().equals(leader.getString("id"))) {
         killNode(node.id());
@@ -117,8 +118,9 @@ class WebFailoverTest {
       browser.clickLabel("Sign out");
     } else {
       String text = browser.waitForText("Continue on " + URI.create(leaderUrl).getAuthority());
-      // The former leader may have won one more term, which sufficed for the sign-in.
-      browser.clickLabel(text.contains("Sign out") ? "Sign out" : "Cancel");
+      // Only a further term of the former leader can have completed the sign-in.
+      boolean hasLedAgain = countLeaderTerms(leader.getString("id")) > termCount;
+      browser.clickLabel(hasLedAgain && text.contains("Sign out") ? "Sign out" : "Cancel");
     }
     assertThat(browser.getFieldValue("token")).isEmpty();
   }
@@ -206,6 +208,15 @@ class WebFailoverTest {
       browser.clickLabel("Sign out");
       cluster.startNodes();
     }
+  }
+
+  private static long countLeaderTerms(String nodeId) throws IOException {
+    long count =
+        Files.readAllLines(downloadDirectory.resolve("cluster/logs/" + nodeId + ".log")).stream()
+            .filter(line -> line.contains("Scheduling as the leader of term"))
+            .count();
+    assertThat(count).as("the terms in the log of %s", nodeId).isPositive();
+    return count;
   }
 
   private static void killNode(String nodeId) {

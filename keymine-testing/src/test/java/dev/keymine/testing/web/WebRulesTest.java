@@ -38,6 +38,21 @@ class WebRulesTest extends WebTestBase {
     browser.waitForText("The first 100 of 301 rows");
   }
 
+  /** Of several violating groups, any may be the example. */
+  @Test
+  void showsTheFirstRowsOfTheOnlyViolatingGroupAsTheExample() throws IOException {
+    uploadFile(
+        "repeats.csv",
+        IntStream.rangeClosed(1, 1200)
+            .mapToObj(row -> (row % 400 == 205 ? 5000 : row) + "\n")
+            .collect(Collectors.joining("", "id\n", "")));
+    runContract("keys: [{columns: [id]}]");
+
+    assertThat(browser.waitForText("Failed: 1 of 1"))
+        .containsSubsequence(", row 205: 5000\n", ", row 605: 5000")
+        .doesNotContain("row 1005");
+  }
+
   @Test
   void namesHiddenSpacesInTheCheckReportAndTheListing() throws IOException {
     uploadFile("spaces.csv", "id,city,name\n1,Oslo,A B\n1,Oslo ,A\u00a0B\n");
