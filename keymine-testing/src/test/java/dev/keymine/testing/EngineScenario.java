@@ -168,7 +168,7 @@ record EngineScenario(
                     persistCache,
                     hashBits,
                     shardCount % 2 == 0 ? Routing.TWO_HOP : Routing.DIRECT,
-                    FaultyCluster.COPY_DELAY))
+                    EngineConfig.DEFAULT_COPY_DELAY))
             .toList();
     LocalEngine engine = new LocalEngine(configs, driverMemoryBytes, (_, transport) -> transport);
     // A worker loads the vector kernel only after more work than these tables need.

@@ -472,7 +472,7 @@ class FaultScenarioTest {
   }
 
   private void startCluster(Resources resources) throws IOException {
-    cluster = new FaultyCluster(directory, WORKER_COUNT, resources);
+    cluster = FaultyCluster.createWithoutCopies(directory, WORKER_COUNT, resources);
     cluster.writeShards(table, 1);
     snapshot = cluster.createSnapshot("snapshot");
   }

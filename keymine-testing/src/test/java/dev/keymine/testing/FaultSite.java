@@ -1,6 +1,7 @@
 package dev.keymine.testing;
 
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
@@ -32,7 +33,7 @@ interface FaultSite {
   }
 
   default Duration getCopyDelay() {
-    return FaultyCluster.COPY_DELAY;
+    return EngineConfig.DEFAULT_COPY_DELAY;
   }
 
   /** Returns the job's table, in which the same row breaks the same items. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.common.CarrierWatchdog;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -52,7 +53,7 @@ import org.jspecify.annotations.Nullable;
 /** Workers in this process that can crash and restart, on a {@link FaultyNetwork}. */
 final class FaultyCluster implements AutoCloseable {
   /** Exceeds a test job on a loaded machine, so that no copy hides the loss of a shard. */
-  static final Duration COPY_DELAY = Duration.ofMinutes(1);
+  private static final Duration LONG_COPY_DELAY = Duration.ofMinutes(1);
 
   static final String DRIVER_ID = getWorkerId(0);
 
@@ -67,6 +68,10 @@ final class FaultyCluster implements AutoCloseable {
   private final AtomicLong killCount = new AtomicLong();
   private final BlockingQueue<JobOutcome> interimOutcomes = new LinkedBlockingQueue<>();
   private volatile @Nullable JobProgress progress;
+
+  static {
+    CarrierWatchdog.startWatching(); // As a node does.
+  }
 
   /** The budgets of each worker. */
   record Resources(long memoryBytes, long cacheBytes, long driverMemoryBytes) {
@@ -85,7 +90,7 @@ final class FaultyCluster implements AutoCloseable {
 
   FaultyCluster(
       Path directory, int workerCount, Resources resources, Routing routing, int hashBits) {
-    this(directory, workerCount, resources, routing, hashBits, COPY_DELAY);
+    this(directory, workerCount, resources, routing, hashBits, EngineConfig.DEFAULT_COPY_DELAY);
   }
 
   FaultyCluster(
@@ -102,6 +107,12 @@ final class FaultyCluster implements AutoCloseable {
     this.resources = resources;
     workerIds = IntStream.range(0, workerCount).mapToObj(FaultyCluster::getWorkerId).toList();
     workerIds.forEach(this::startWorker);
+  }
+
+  /** For a test that expects a job to be held, or counts what copies would add to. */
+  static FaultyCluster createWithoutCopies(Path directory, int workerCount, Resources resources) {
+    return new FaultyCluster(
+        directory, workerCount, resources, Routing.DIRECT, Long.SIZE, LONG_COPY_DELAY);
   }
 
   static String getWorkerId(int workerIndex) {
@@ -326,6 +337,14 @@ final class FaultyCluster implements AutoCloseable {
 
   String getPhase() {
     return progress instanceof JobProgress last ? last.phase() : "";
+  }
+
+  /** Returns whether the main pass has started beside a background pass, which has not ended. */
+  boolean runsBackgroundPass() {
+    return progress instanceof JobProgress last
+        && last.steps().stream().anyMatch(step -> step.reason().endsWith("searched meanwhile"))
+        && !last.statistics().counters().containsKey("background_passes")
+        && !last.statistics().counters().containsKey("unfinished_background_passes");
   }
 
   int getCheckedLevel() {

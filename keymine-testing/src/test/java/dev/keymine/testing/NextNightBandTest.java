@@ -23,11 +23,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job with a baseline finishes its low levels first if it is long, and only then. */
 class NextNightBandTest {
   private static final int WORKER_COUNT = 2;
   private static final int BAND_NIGHT_COUNT = 4;
+  private static final int MIN_BAND_JOB_COUNT = 20;
   private static final long MEMORY_BYTES = Resources.DEFAULT.driverMemoryBytes();
   private static final JobOptions OPTIONS =
       new JobOptions(
@@ -38,6 +40,10 @@ class NextNightBandTest {
   /** Profiles a table on successive nights, and compares each result with the reference. */
   private static final class NightRunner implements AutoCloseable {
     final ChangingTable table;
+
+    /** A background pass stores no interim result if the main pass ends first. */
+    boolean blocksPivots = true;
+
     private final FaultyCluster cluster;
     private final List<String> snapshotIds = new ArrayList<>();
 
@@ -58,6 +64,11 @@ class NextNightBandTest {
               memoryBytes,
               List.copyOf(snapshotIds),
               true);
+      PivotBlocker blocker = new PivotBlocker(cluster, () -> !cluster.runsBackgroundPass());
+      cluster.network.setInterceptor(message ->
+          blocksPivots && cluster.runsBackgroundPass()
+              ? blocker.interceptMessage(message)
+              : cluster.network.deliverMessage(message));
       JobOutcome outcome =
           DiscoveryJob.runJob(
               cluster.getContext(DRIVER_ID), specification, cluster.createListener(), config);
@@ -103,11 +114,9 @@ class NextNightBandTest {
         .isEqualTo(4);
   }
 
-  /** A background pass stores no interim result if the main pass ends first. */
   @ParameterizedTest
-  @CsvSource({"false, 20, 20", "true, 40, 3"})
-  void matchesReferenceInEveryInterimResult(
-      boolean overlapsBoundedPass, int seedCount, int minBandJobCount) {
+  @CsvSource({"false, 20", "true, 40"})
+  void matchesReferenceInEveryInterimResult(boolean overlapsBoundedPass, int seedCount) {
     AtomicInteger bandJobCount = new AtomicInteger();
     SeedRunner.checkSeeds(
         seedCount,
@@ -117,6 +126,7 @@ class NextNightBandTest {
           try (NightRunner runner = new NightRunner(random, directory, source)) {
             var _ = runner.runJob(SearchConfig.DEFAULT, MEMORY_BYTES);
             for (int night = 1; night <= 3; night++) {
+              runner.blocksPivots = night != 2;
               runner.table.applyChange(ChangingTable.Change.APPEND_FILE);
               runner.table.applyChange(
                   chooseElement(
@@ -138,28 +148,30 @@ class NextNightBandTest {
             }
           }
         });
-    if (!overlapsBoundedPass) {
-      // The number of those jobs that have a band varies between runs.
-      SeedRunner.checkSeeds(
-          Math.ceilDiv(minBandJobCount, BAND_NIGHT_COUNT),
-          root,
-          (random, directory) -> checkBandNights(random, directory, bandJobCount));
-    }
     assertThat(bandJobCount)
-        .hasValueGreaterThanOrEqualTo(SeedRunner.usesDefaultSeeds() ? minBandJobCount : 0);
+        .hasValueGreaterThanOrEqualTo(SeedRunner.usesDefaultSeeds() ? MIN_BAND_JOB_COUNT : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void matchesReferenceInTheBandOfEveryLongNight(boolean overlapsBoundedPass) {
+    SeedRunner.checkSeeds(
+        5, root, (random, directory) -> checkBandNights(random, directory, overlapsBoundedPass));
   }
 
   /** Each night adds enough rows for a long main pass, and so has a band. */
   private static void checkBandNights(
-      SplittableRandom random, Path directory, AtomicInteger bandJobCount) throws IOException {
+      SplittableRandom random, Path directory, boolean overlapsBoundedPass) throws IOException {
     SearchConfig config =
-        SearchConfig.builder().setShortJobWorkPerThread(0).setOverlapsBoundedPass(false).build();
+        SearchConfig.builder()
+            .setShortJobWorkPerThread(0)
+            .setOverlapsBoundedPass(overlapsBoundedPass)
+            .build();
     try (NightRunner runner = new NightRunner(random, directory, createTable(random, 12, 500))) {
       var _ = runner.runJob(SearchConfig.DEFAULT, MEMORY_BYTES);
       for (int night = 1; night <= BAND_NIGHT_COUNT; night++) {
         runner.table.addFile(createTable(random, 12, 60).rows());
         assertThat(runner.runJob(config, MEMORY_BYTES)).isGreaterThan(1);
-        bandJobCount.incrementAndGet();
       }
     }
   }

@@ -1,10 +1,16 @@
 package dev.keymine.testing;
 
+import dev.keymine.engine.search.level.protocol.CheckCandidates;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
+import dev.keymine.engine.shuffle.protocol.PackRows;
+import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.testing.FaultyNetwork.Message;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 
@@ -20,6 +26,10 @@ final class PivotBlocker implements FaultyNetwork.Interceptor {
   private final IntPredicate blocksPivot;
   private final CopyOnWriteArrayList<String> pivotKeys = new CopyOnWriteArrayList<>();
   private final AtomicBoolean hasReportedWork = new AtomicBoolean();
+  private final AtomicInteger stepCount = new AtomicInteger();
+
+  /** The pass itself has rounds too, on the rows of its failed checks. Keys differ by identity. */
+  private final Set<ShuffleKey> witnessKeys = ConcurrentHashMap.newKeySet();
 
   PivotBlocker(FaultyCluster cluster, BooleanSupplier hasPassEnded) {
     this(cluster, hasPassEnded, _ -> true);
@@ -34,10 +44,20 @@ final class PivotBlocker implements FaultyNetwork.Interceptor {
 
   @Override
   public Object interceptMessage(Message message) {
+    if (message.request() instanceof PackRows pack) {
+      pack.streams().stream()
+          .filter(stream -> stream.conflicts() != null)
+          .forEach(stream -> witnessKeys.add(stream.key()));
+    }
     Object reply = cluster.network.deliverMessage(message);
-    if (reply instanceof ValidateRows.Reply round && cluster.getCounter("bands") > 0) {
-      String pivotKey =
-          Arrays.toString(((ValidateRows) message.request()).input().key().columnIndexes());
+    if (message.request() instanceof CheckCandidates) {
+      stepCount.incrementAndGet();
+    }
+    if (message.request() instanceof ValidateRows request
+        && !witnessKeys.contains(request.input().key())
+        && cluster.getCounter("bands") > 0) {
+      ValidateRows.Reply round = (ValidateRows.Reply) reply;
+      String pivotKey = Arrays.toString(request.input().key().columnIndexes());
       pivotKeys.addIfAbsent(pivotKey);
       if (!hasReportedWork.getAndSet(true)) {
         return new ValidateRows.Reply(
@@ -48,9 +68,19 @@ final class PivotBlocker implements FaultyNetwork.Interceptor {
             round.fetch());
       }
       if (blocksPivot.test(pivotKeys.indexOf(pivotKey))) {
-        FaultyCluster.waitUntil("the background pass has ended", hasPassEnded);
+        awaitPassEnd();
       }
     }
     return reply;
+  }
+
+  /** The pass can be most of a job, so the timeout of a wait applies to each of its steps. */
+  private void awaitPassEnd() {
+    while (!hasPassEnded.getAsBoolean()) {
+      int knownCount = stepCount.get();
+      FaultyCluster.waitUntil(
+          "the background pass has ended or taken a step",
+          () -> hasPassEnded.getAsBoolean() || stepCount.get() > knownCount);
+    }
   }
 }

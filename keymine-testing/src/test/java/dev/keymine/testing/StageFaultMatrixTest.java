@@ -9,6 +9,7 @@ import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.search.level.protocol.CheckCandidates;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.shuffle.protocol.PackRows;
@@ -51,6 +52,9 @@ class StageFaultMatrixTest {
 
   /** Background requests depend on timing, so a job may end before it has reached its site. */
   private static final int MAX_JOB_COUNT = 12;
+
+  /** About the requests of the search that one worker has during a background pass. */
+  private static final int PASS_REQUEST_COUNT = 400;
 
   /** It spreads the tasks of the pivots over the steps of a background pass. */
   private static final Duration PIVOT_TASK_DELAY = Duration.ofMillis(50);
@@ -98,11 +102,15 @@ class StageFaultMatrixTest {
       this.minCounts = minCounts;
     }
 
-    SearchConfig createConfig() {
+    /** Unless {@code hasBackgroundPass}, a bounded pass runs alone, as after a failed one. */
+    SearchConfig createConfig(boolean hasBackgroundPass) {
       SearchConfig.Builder builder =
           NearMissTable.createConfigBuilder(
                   SearchConfig.ShuffleMode.WIDE, this == LARGE_TABLE ? 2048 : 512)
-              .setOverlapsBoundedPass(this == BACKGROUND_PASS);
+              .setOverlapsBoundedPass(hasBackgroundPass);
+      if (hasBackgroundPass) {
+        builder.setShortJobWorkPerThread(0);
+      }
       return switch (this) {
         case LARGE_TABLE ->
             builder
@@ -120,8 +128,17 @@ class StageFaultMatrixTest {
   }
 
   /** The requests of a workload that {@code filter} accepts, of which a job sent {@code count}. */
-  private record Site(Workload workload, String name, Predicate<Request<?>> filter, int count)
+  private record Site(
+      Workload workload,
+      boolean hasBackgroundPass,
+      String name,
+      Predicate<Request<?>> filter,
+      int count)
       implements FaultSite {
+    Site(Workload workload, String name, Predicate<Request<?>> filter, int count) {
+      this(workload, workload == Workload.BACKGROUND_PASS, name, filter, count);
+    }
+
     @Override
     public boolean matches(Request<?> request, String stage) {
       return filter.test(request);
@@ -130,21 +147,21 @@ class StageFaultMatrixTest {
     /** The pivots of a small table would end before a background pass has sent its requests. */
     @Override
     public FaultyNetwork.Interceptor createDelivery(FaultyCluster cluster) {
-      return workload == Workload.BACKGROUND_PASS
+      return hasBackgroundPass
           ? new PivotBlocker(
-              cluster, () -> !runsBackgroundPass(cluster), index -> index == BLOCKED_PIVOT_INDEX)
+              cluster, () -> !cluster.runsBackgroundPass(), index -> index == BLOCKED_PIVOT_INDEX)
           : FaultSite.super.createDelivery(cluster);
     }
 
     @Override
     public boolean prepareMessage(FaultyCluster cluster, Request<?> request) {
-      if (workload != Workload.BACKGROUND_PASS) {
+      if (!hasBackgroundPass) {
         return true;
       }
       if (request instanceof ValidateRows) {
-        var _ = Conditions.pollCondition(() -> !runsBackgroundPass(cluster), PIVOT_TASK_DELAY);
+        var _ = Conditions.pollCondition(() -> !cluster.runsBackgroundPass(), PIVOT_TASK_DELAY);
       }
-      return runsBackgroundPass(cluster);
+      return cluster.runsBackgroundPass();
     }
 
     @Override
@@ -160,7 +177,7 @@ class StageFaultMatrixTest {
               FaultyCluster.createTag("job", 1),
               snapshot,
               0,
-              workload.createConfig());
+              workload.createConfig(hasBackgroundPass));
       if (name.isEmpty()) {
         workload.minCounts.forEach((counter, minCount) ->
             assertThat(outcome.statistics().counters().getOrDefault(counter, 0L))
@@ -172,7 +189,7 @@ class StageFaultMatrixTest {
 
     @Override
     public Duration getCopyDelay() {
-      return workload == Workload.LONG_JOB ? Duration.ZERO : FaultyCluster.COPY_DELAY;
+      return workload == Workload.LONG_JOB ? Duration.ZERO : EngineConfig.DEFAULT_COPY_DELAY;
     }
 
     /** Adds columns, which give more items. For heavy values, a fifth of each column is zero. */
@@ -195,13 +212,6 @@ class StageFaultMatrixTest {
       }
       return new RandomTable(rows.getFirst().size(), rows);
     }
-  }
-
-  /** The counter {@code bands} includes the main pass. */
-  private static boolean runsBackgroundPass(FaultyCluster cluster) {
-    return cluster.getCounter("bands") > 1
-        && cluster.getCounter("background_passes") == 0
-        && cluster.getCounter("unfinished_background_passes") == 0;
   }
 
   /**
@@ -281,19 +291,56 @@ class StageFaultMatrixTest {
           Site site = SITES.get(seed % SITES.size());
           FaultCase.Fault fault =
               faults[(seed % SITES.size() + 5 * (seed / SITES.size())) % faults.length];
-          try {
-            boolean fired = false;
-            for (int job = 0; job < MAX_JOB_COUNT && !fired; job++) {
-              Site earlier =
-                  new Site(site.workload, site.name, site.filter, site.count >> (2 * job));
-              fired = runCase(fault, earlier, seed * 100L + job, directory);
-            }
-            assertThat(fired).as("the fault fired").isTrue();
-          } catch (AssertionError | RuntimeException e) {
-            throw new AssertionError(
-                "%s at %s of %s: %s".formatted(fault, site.name, site.workload, e), e);
-          }
+          checkFault(fault, site, seed, directory);
         });
+  }
+
+  /** Each workload gets each kind of fault at a random request during the pass. */
+  @Test
+  void returnsTheReferenceResultAfterAFaultBesideTheBackgroundPass() {
+    FaultCase.Fault[] faults = FaultCase.Fault.values();
+    // BACKGROUND_PASS stands for NEAR_RULE, and has a site for each type of request.
+    List<Workload> workloads =
+        List.of(
+            Workload.LARGE_TABLE,
+            Workload.HEAVY_VALUES,
+            Workload.LONG_JOB,
+            Workload.HEAVY_CONSTANTS);
+    SeedRunner.checkIndexedSeeds(
+        workloads.size() * faults.length,
+        root,
+        (seed, directory) ->
+            checkFault(
+                faults[seed / workloads.size() % faults.length],
+                new Site(
+                    workloads.get(seed % workloads.size()),
+                    /* hasBackgroundPass= */ true,
+                    "any request beside the pass",
+                    request -> isSearchRequest(request.getClass()),
+                    PASS_REQUEST_COUNT),
+                seed,
+                directory));
+  }
+
+  private static void checkFault(FaultCase.Fault fault, Site site, int seed, Path directory)
+      throws IOException {
+    try {
+      boolean fired = false;
+      for (int job = 0; job < MAX_JOB_COUNT && !fired; job++) {
+        Site earlier =
+            new Site(
+                site.workload,
+                site.hasBackgroundPass,
+                site.name,
+                site.filter,
+                site.count >> (2 * job));
+        fired = runCase(fault, earlier, seed * 100L + job, directory);
+      }
+      assertThat(fired).as("the fault fired").isTrue();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(
+          "%s at %s of %s: %s".formatted(fault, site.name, site.workload, e), e);
+    }
   }
 
   /** No stage may wait for another one while it has outputs. */
