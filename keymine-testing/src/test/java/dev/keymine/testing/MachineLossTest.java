@@ -23,6 +23,7 @@ import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.rule.driver.RuleJob;
+import dev.keymine.engine.shuffle.protocol.LoadTask;
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.lattice.ColumnShape;
@@ -44,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,6 +63,7 @@ class MachineLossTest {
 
   private static final int VICTIM_INDEX = 2;
   private static final String VICTIM_ID = getWorkerId(VICTIM_INDEX);
+  private static final Duration HEALTHY_CALL_TIME = Duration.ofMillis(5);
   private static final SearchConfig CONFIG =
       NearMissTable.createSearchConfig(SearchConfig.ShuffleMode.WIDE);
 
@@ -77,12 +80,8 @@ class MachineLossTest {
     RandomTable large = RandomTable.create(new SplittableRandom(2), 7, 32 * 64);
     try (LongJobScenario scenario = new LongJobScenario(root, 32)) {
       Snapshot snapshot = scenario.createSnapshot(large, fileCopyCount);
-      SearchConfig config =
-          NearMissTable.createLimitedConfigBuilder(
-                  SearchConfig.ShuffleMode.WIDE, CONFIG.maxWaveBytes())
-              .setNanoClock(() -> 0)
-              .build();
-      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, config);
+      CompletableFuture<JobOutcome> job =
+          scenario.startJob(DRIVER_ID, 1, snapshot, createConfig(() -> 0));
       scenario.waitUntilRedundant(snapshot, snapshot.countRows(), 2);
 
       scenario.destroyWorker(VICTIM_ID);
@@ -423,6 +422,7 @@ class MachineLossTest {
 
   @Test
   void movesTheRowsOfASlowSender() throws IOException {
+    CallerClock clock = new CallerClock();
     try (LongJobScenario scenario = new LongJobScenario(root, 8)) {
       Snapshot snapshot = scenario.createSnapshot(table, 1);
       AtomicInteger slowSendCount = new AtomicInteger();
@@ -431,11 +431,13 @@ class MachineLossTest {
             if (message.request() instanceof PackRows send
                 && send.shardIndexes()[0] == VICTIM_INDEX) {
               slowSendCount.incrementAndGet();
-              Futures.sleep(Duration.ofMillis(600));
+              delayCall(clock, Duration.ofMillis(600));
             }
+            clock.advanceCaller(HEALTHY_CALL_TIME);
             return scenario.cluster.network.deliverMessage(message);
           };
-      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
+      CompletableFuture<JobOutcome> job =
+          scenario.startJob(DRIVER_ID, 1, snapshot, createConfig(clock));
       scenario.waitUntilRedundant(snapshot, snapshot.countRows());
       scenario.resumeSearch();
 
@@ -447,6 +449,7 @@ class MachineLossTest {
   /** The search waits meanwhile, so only the copies show that the worker is slow. */
   @Test
   void takesTheThirdCopiesOfASlowWorkerFromItsSecondOnes() throws IOException {
+    CallerClock clock = new CallerClock();
     try (LongJobScenario scenario = new LongJobScenario(root, 8)) {
       Snapshot snapshot = scenario.createSnapshot(table, 1);
       AtomicInteger thirdCopyCount = new AtomicInteger();
@@ -455,11 +458,13 @@ class MachineLossTest {
             if (message.request() instanceof SegmentProtocol.CopySegment copy
                 && copy.sourceWorkerId().equals(VICTIM_ID)) {
               thirdCopyCount.addAndGet(copy.urgent() ? 0 : 1);
-              Futures.sleep(Duration.ofSeconds(1));
+              delayCall(clock, Duration.ofSeconds(1));
             }
+            clock.advanceCaller(HEALTHY_CALL_TIME);
             return scenario.cluster.network.deliverMessage(message);
           };
-      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
+      CompletableFuture<JobOutcome> job =
+          scenario.startJob(DRIVER_ID, 1, snapshot, createConfig(clock));
       scenario.waitUntilRedundant(snapshot, snapshot.countRows(), 2);
       scenario.resumeSearch();
 
@@ -469,18 +474,28 @@ class MachineLossTest {
     }
   }
 
+  /**
+   * A stall of the machine would make every pull slow, so the driver is told a fixed time for the
+   * healthy holders. What the reducers have measured for those is checked apart.
+   */
   @Test
   void movesTheRowsOfAHolderWithASlowLink() throws IOException {
-
+    Duration pullDelay = Duration.ofSeconds(1);
     RandomTable large = RandomTable.create(new SplittableRandom(2), 7, 32 * 64);
+    Map<String, Long> minPullNanosByHolder = new ConcurrentHashMap<>();
     try (LongJobScenario scenario = new LongJobScenario(root, 8)) {
       Snapshot snapshot = scenario.createSnapshot(large, 1);
       scenario.delivery =
           message -> {
             if (message.request() instanceof PullSlice && message.targetId().equals(VICTIM_ID)) {
-              Futures.sleep(Duration.ofSeconds(1));
+              Futures.sleep(pullDelay);
             }
-            return scenario.cluster.network.deliverMessage(message);
+            Object reply = scenario.cluster.network.deliverMessage(message);
+            if (message.request() instanceof LoadTask load) {
+              replaceHealthyPullTimes(
+                  load, ((LoadTask.Reply) reply).pullNanos(), pullDelay, minPullNanosByHolder);
+            }
+            return reply;
           };
       CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
       scenario.waitUntilRedundant(snapshot, snapshot.countRows());
@@ -489,7 +504,38 @@ class MachineLossTest {
       assertThat(assertExact(job, large)).doesNotContainKey("retries");
       assertThat(scenario.countStages(VICTIM_ID))
           .isBetween(1L, scenario.countStages(DRIVER_ID) * 2 / 3);
+      assertThat(minPullNanosByHolder)
+          .as("the fastest pull from each healthy holder beside a slow one")
+          .hasSize(7)
+          .allSatisfy((_, nanos) -> assertThat(nanos).isLessThan(pullDelay.toNanos() * 3 / 10));
     }
+  }
+
+  private static void replaceHealthyPullTimes(
+      LoadTask load, long[] pullNanos, Duration pullDelay, Map<String, Long> minNanosByHolder) {
+    boolean hasSlowPull = Arrays.stream(pullNanos).anyMatch(nanos -> nanos >= pullDelay.toNanos());
+    for (int i = 0; i < pullNanos.length; i++) {
+      String holderId = load.outputs().get(i).holderId();
+      if (!holderId.equals(VICTIM_ID)) {
+        if (hasSlowPull) {
+          minNanosByHolder.merge(holderId, pullNanos[i], Math::min);
+        }
+        pullNanos[i] = HEALTHY_CALL_TIME.toNanos();
+      }
+    }
+  }
+
+  /** The real time lets the driver's background threads react between the calls. */
+  private static void delayCall(CallerClock clock, Duration delay) {
+    Futures.sleep(delay);
+    clock.advanceCaller(delay);
+  }
+
+  private static SearchConfig createConfig(LongSupplier nanoClock) {
+    return NearMissTable.createLimitedConfigBuilder(
+            SearchConfig.ShuffleMode.WIDE, CONFIG.maxWaveBytes())
+        .setNanoClock(nanoClock)
+        .build();
   }
 
   private void assertHeldUntilVictimReturns(
