@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +70,27 @@ class LogEndTest {
       cluster.stop(ID);
       cluster.startAll();
       cluster.waitForValues(List.of("acknowledged", "next"));
+    }
+  }
+
+  /** After a crash of the process, its last entries may be only in the page cache. */
+  @Test
+  void syncsTheOpenSegmentThatItRecovers() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 1);
+        Recording recording = new Recording()) {
+      cluster.submit(cluster.startAll(), "acknowledged");
+      cluster.stop(ID);
+      Path segment = findOpenSegment(cluster, ID);
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+
+      cluster.startAll();
+
+      Path events = root.resolve("events.jfr");
+      recording.dump(events);
+      assertThat(RecordingFile.readAllEvents(events))
+          .map(event -> event.getString("path"))
+          .contains(segment.toString());
     }
   }
 

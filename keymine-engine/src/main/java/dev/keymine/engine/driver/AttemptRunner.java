@@ -143,7 +143,7 @@ public final class AttemptRunner {
     long failingNanos = 0;
     int failureCount = 0;
     for (int attemptIndex = 0; ; attemptIndex++) {
-      long startNanos = System.nanoTime();
+      long startNanos = job.config.nanoClock().getAsLong();
       boolean waitingForWorkers = true;
       try {
         return attempt.get();
@@ -171,7 +171,7 @@ public final class AttemptRunner {
       failingNanos =
           waitingForWorkers || failureCount == 0
               ? 0
-              : failingNanos + System.nanoTime() - startNanos;
+              : failingNanos + job.config.nanoClock().getAsLong() - startNanos;
       failureCount = waitingForWorkers ? 0 : failureCount + 1;
     }
   }

@@ -41,8 +41,8 @@ import java.util.function.LongSupplier;
  * @param crashDetectionTime how long after its crash a worker may still count as alive
  * @param retryTimeout how long consecutive {@code STATE_LOST} or {@code MEMORY_EXHAUSTED} failures
  *     are retried; both normally end within seconds
- * @param nanoClock measures the timeouts of the search and of saving its baseline, and the speeds
- *     of senders; tests replace it
+ * @param nanoClock measures the timeouts of the search, of retries and of saving its baseline, and
+ *     the speeds of senders; tests replace it
  */
 public record SearchConfig(
     int sampleRowCount,

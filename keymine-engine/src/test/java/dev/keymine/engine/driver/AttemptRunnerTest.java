@@ -26,12 +26,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
+@Timeout(120)
 class AttemptRunnerTest {
   private final Queue<RuntimeException> locationFailures = new ArrayDeque<>();
   private final List<List<String>> heldShardIds = new ArrayList<>();
+  private final AtomicLong clockNanos = new AtomicLong();
   private final JobContext job =
       new JobContext(
           new JobSpecification(
@@ -40,7 +46,7 @@ class AttemptRunnerTest {
               JobOptions.DEFAULT,
               0,
               1 << 20),
-          SearchConfig.DEFAULT,
+          SearchConfig.builder().setNanoClock(clockNanos::get).build(),
           new JobListener() {
             @Override
             public List<WorkerCapacity> listLiveWorkers() {
@@ -90,6 +96,49 @@ class AttemptRunnerTest {
 
     assertThatThrownBy(createRunner(/* waitsForShards= */ false)::awaitSplits)
         .hasMessage("No reachable copy of shards [s0]");
+  }
+
+  /**
+   * The first attempt does not count towards the timeout, and eight failures are always retried.
+   */
+  @ParameterizedTest
+  @CsvSource({"1000, 1000, 9", "0, 0.11, 12", "1000, 0.11, 12"})
+  void givesUpAfterBothTheRetryTimeoutAndEightFailures(
+      double firstTimeoutShare, double laterTimeoutShare, int expectedAttemptCount) {
+    AtomicInteger attemptCount = new AtomicInteger();
+
+    assertThatThrownBy(() ->
+            createRunner(/* waitsForShards= */ true)
+                .retryWithoutShards(() ->
+                    failAfter(
+                        attemptCount.incrementAndGet() == 1 ? firstTimeoutShare : laterTimeoutShare,
+                        ErrorCode.STATE_LOST)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STATE_LOST);
+
+    assertThat(attemptCount).hasValue(expectedAttemptCount);
+  }
+
+  @Test
+  void countsTheFailuresAnewAfterAnUnavailableWorker() {
+    AtomicInteger attemptCount = new AtomicInteger();
+
+    assertThatThrownBy(() ->
+            createRunner(/* waitsForShards= */ true)
+                .retryWithoutShards(() ->
+                    failAfter(
+                        1000,
+                        attemptCount.incrementAndGet() == 3
+                            ? ErrorCode.UNAVAILABLE
+                            : ErrorCode.STATE_LOST)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STATE_LOST);
+
+    assertThat(attemptCount).hasValue(3 + 9);
+  }
+
+  /** Advances the clock by {@code timeoutShare} times the retry timeout, and throws. */
+  private void failAfter(double timeoutShare, ErrorCode code) {
+    clockNanos.addAndGet((long) (timeoutShare * job.config.retryTimeout().toNanos()));
+    throw new KeymineException(code, "Injected failure");
   }
 
   private static Supplier<Integer> failOnce(Failure failure) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
 import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.WorkerEngine;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobDriver;
 import dev.keymine.engine.driver.JobKind;
@@ -13,6 +14,7 @@ import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableSchema;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs a test as a job's driver, on an empty state whose selectivity grows with the bit. */
 public final class StateFixture implements JobKind<Boolean>, JobListener {
@@ -28,32 +31,56 @@ public final class StateFixture implements JobKind<Boolean>, JobListener {
 
   private final int columnCount;
   private final BiConsumer<ClusterSession, SearchState> test;
+  private final List<WorkerCapacity> liveWorkers;
 
-  private StateFixture(int columnCount, BiConsumer<ClusterSession, SearchState> test) {
+  private StateFixture(
+      int columnCount,
+      List<WorkerCapacity> liveWorkers,
+      BiConsumer<ClusterSession, SearchState> test) {
     this.columnCount = columnCount;
+    this.liveWorkers = liveWorkers;
     this.test = test;
   }
 
   public static void runOnState(
       Path directory, int columnCount, BiConsumer<ClusterSession, SearchState> test) {
-    StateFixture job = new StateFixture(columnCount, test);
     try (LocalEngine engine = LocalEngine.create(directory)) {
-      JobSpecification specification =
-          new JobSpecification(
-              new JobTag("job", 1, "user", JobOptions.Priority.NORMAL),
-              new Snapshot("id", "table", TableSchema.ofParquet(List.of()), List.of()),
-              JobOptions.DEFAULT,
-              0,
-              MEMORY_BYTES);
-      assertThat(
-              JobDriver.runJob(
-                  engine.getWorkers().getFirst().getContext(),
-                  specification,
-                  job,
-                  SearchConfig.DEFAULT,
-                  job))
-          .isTrue();
+      new StateFixture(columnCount, List.of(), test).runJob(engine, SearchConfig.DEFAULT);
     }
+  }
+
+  /** As {@link #runOnState}, with a peer that can hold the driver's checkpoints. */
+  public static void runOnTwoWorkers(
+      Path directory,
+      int columnCount,
+      SearchConfig config,
+      BiConsumer<ClusterSession, SearchState> test) {
+    List<EngineConfig> configs =
+        Stream.of("worker-0", "worker-1")
+            .map(id ->
+                new EngineConfig(
+                    id, 1, MEMORY_BYTES, directory.resolve(id), Long.MAX_VALUE, true, Long.SIZE))
+            .toList();
+    try (LocalEngine engine = new LocalEngine(configs, MEMORY_BYTES, (_, transport) -> transport)) {
+      List<WorkerCapacity> workers =
+          engine.getWorkers().stream().map(WorkerEngine::getCapacity).toList();
+      new StateFixture(columnCount, workers, test).runJob(engine, config);
+    }
+  }
+
+  private void runJob(LocalEngine engine, SearchConfig config) {
+    // Only a later epoch reads checkpoints.
+    JobSpecification specification =
+        new JobSpecification(
+            new JobTag("job", 2, "user", JobOptions.Priority.NORMAL),
+            new Snapshot("id", "table", TableSchema.ofParquet(List.of()), List.of()),
+            JobOptions.DEFAULT,
+            0,
+            MEMORY_BYTES);
+    assertThat(
+            JobDriver.runJob(
+                engine.getWorkers().getFirst().getContext(), specification, this, config, this))
+        .isTrue();
   }
 
   @Override
@@ -78,7 +105,7 @@ public final class StateFixture implements JobKind<Boolean>, JobListener {
 
   @Override
   public List<WorkerCapacity> listLiveWorkers() {
-    return List.of();
+    return liveWorkers;
   }
 
   @Override
