@@ -115,7 +115,7 @@ class NextNightBandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 20", "true, 40"})
+  @CsvSource({"false, 30", "true, 40"})
   void matchesReferenceInEveryInterimResult(boolean overlapsBoundedPass, int seedCount) {
     AtomicInteger bandJobCount = new AtomicInteger();
     SeedRunner.checkSeeds(

@@ -39,6 +39,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -167,7 +168,10 @@ class OversizedSearchTest {
     assertThat(EngineScenario.listItems(outcome.result())).hasSize(setCount);
   }
 
-  /** The job resumes from a finished search, and its clock stands still until the listing. */
+  /**
+   * The job resumes from a finished search. Its clock starts with the listing, and reaches the
+   * timeout before that has a forecast, which takes a second.
+   */
   @Test
   @ExpectedFailure(bug = "H41", message = "the checked level at the timeout")
   void keepsTheLowLevelsAtATimeoutInTheListingOfAPackedCover() throws IOException {
@@ -175,28 +179,21 @@ class OversizedSearchTest {
     // The driver can unpack 51 of the 54 agree sets.
     startCluster(table, new Resources(64 << 20, Long.MAX_VALUE, 40 * 51));
     saveCheckpoint(table, createUnmergedSpace(table.columnCount()), 54, PairRegion.UNLIMITED);
-    AtomicLong clockNanos = new AtomicLong();
-    cluster.network.setInterceptor(message -> {
-      if (message.request() instanceof ResultRequests.EnumerateRegion request
-          && request.region().maxSize() > 6) {
-        // The interim enumeration would start after 3 s.
-        Futures.sleep(Duration.ofSeconds(5));
-        clockNanos.set(Duration.ofDays(1).toNanos());
-      }
-      if (message.request() instanceof ResultRequests.EnumerateRegion && clockNanos.get() > 0) {
-        // The driver notices its timeout, and interrupts this request.
-        Futures.sleep(Duration.ofDays(1));
-      }
-      return cluster.network.deliverMessage(message);
-    });
+    AtomicReference<Long> startNanos = new AtomicReference<>();
     SearchConfig config =
         SearchConfig.builder()
             .setMaxRegionItemCount(1000)
             .setMaxUnpackedSetCount(8)
-            .setNanoClock(clockNanos::get)
+            .setNanoClock(() -> {
+              if (cluster.getCounter("kept_sets") == 0) {
+                return 0;
+              }
+              startNanos.compareAndSet(null, System.nanoTime());
+              return System.nanoTime() - startNanos.get();
+            })
             .build();
 
-    JobOutcome outcome = cluster.runJob(DRIVER_ID, createTag("resumed", 2), snapshot, 1000, config);
+    JobOutcome outcome = cluster.runJob(DRIVER_ID, createTag("resumed", 2), snapshot, 200, config);
 
     assertThat(outcome.statistics().counters()).containsEntry("checkpoints_restored", 1L);
     assertThat(outcome.formatPartialReason()).isEqualTo("timeout");
