@@ -37,7 +37,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -47,7 +46,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches whose agree sets exceed the driver's memory, or whose result exceeds any disk. */
 @Timeout(300)
@@ -101,21 +99,14 @@ class OversizedSearchTest {
         .isEqualTo("result_too_large");
   }
 
-  /** Within the delay, the forecast of the failed listing would find it too large. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 6})
-  void listsTheLowLevelsAfterTheListingOfAllLevelsHasFailed(int delaySeconds) throws IOException {
+  @Test
+  void listsTheLowLevelsAfterTheListingOfAllLevelsHasFailed() throws IOException {
     startCluster(createTableOfTriples(30), Resources.DEFAULT);
-    AtomicInteger dueDelaySeconds = new AtomicInteger();
     // This comes before the interim enumeration has started.
     cluster.network.setInterceptor(message -> {
       if (message.request() instanceof ResultRequests.EnumerateRegion request
           && request.region().maxSize() > 6) {
-        dueDelaySeconds.set(delaySeconds);
         throw new KeymineException(ErrorCode.DISK_FULL, "Injected failure");
-      }
-      if (message.request() instanceof ResultRequests.EnumerateRegion) {
-        Futures.sleep(Duration.ofSeconds(dueDelaySeconds.getAndSet(0)));
       }
       return cluster.network.deliverMessage(message);
     });
@@ -127,6 +118,34 @@ class OversizedSearchTest {
     assertThat(outcome.result().checkedLevel()).isEqualTo(6);
     // Any two columns of a triple determine the third.
     assertThat(EngineScenario.listItems(outcome.result())).hasSize(90);
+  }
+
+  /** Within the delay of level 2, the forecast of the failed listing would find it too large. */
+  @Test
+  void listsTheLowLevelsWithoutTheForecastOfTheFailedListing() throws IOException {
+    startCluster(createTableOfTriples(30), Resources.DEFAULT);
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    AtomicBoolean hasDelayed = new AtomicBoolean();
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof ResultRequests.EnumerateRegion request) {
+        if (request.region().maxSize() > 6) {
+          hasFailed.set(true);
+          throw new KeymineException(ErrorCode.DISK_FULL, "Injected failure");
+        }
+        if (hasFailed.get() && !hasDelayed.getAndSet(true)) {
+          Futures.sleep(Duration.ofSeconds(8));
+        }
+      }
+      return cluster.network.deliverMessage(message);
+    });
+    // The driver would list a larger region itself.
+    SearchConfig config = SearchConfig.builder().setMaxRegionItemCount(16).build();
+
+    JobOutcome outcome = cluster.runJob(DRIVER_ID, createTag("job", 1), snapshot, 0, config);
+
+    assertThat(hasDelayed).isTrue();
+    assertThat(outcome.formatPartialReason()).isEqualTo("disk_full");
+    assertThat(outcome.result().checkedLevel()).isEqualTo(6);
   }
 
   /**
