@@ -28,18 +28,30 @@ These had not failed, but their counts varied between runs and were close to the
 **Failed first.** With random flags, about 15% of the tables have no divided cell, even with a sample of all rows. With constant flags each of 40 tables has four, but at none of three thresholds did all of them read a region's cover. So the table has both forms.
 A skewed table of 250 narrow rows had no heavy route in 3 of 10 jobs.
 
-## `MachineLossTest`: still open
+## `MachineLossTest`
 
 **Cause.** Three tests slow a worker by a fixed sleep, but the product compares it with the other workers. With 1.2 s added to every send, or 0.5 s to every pull, the tests of a slow sender and of a slow link fail. No ordinary run has failed.
 
 **Tried and undone** (4611f622). A request was held for the old time, for five times the slowest healthy request, and until the copier had run a round. The test of a slow link also had to report every pull of under 1 s as 1 ms.
 That passed under those delays, but a reviewer found it less strict: the bounds no longer tested how soon the product reacts, and a mismeasured healthy pull went unseen.
 
+**Fix.** The delays and the bounds stay, so the product must react as soon as before. Only what it measures is kept free of stalls. On `CallerClock`, a send or a copy takes its delay and 5 ms, for its caller and that thread's ancestors.
+A reducer measures its pulls itself, so the driver is told 5 ms for the healthy holders, and each of those must have one real pull of under 0.3 s beside a slow one.
+The three tests pass with 1.2 s added to every send, and 0.5 s to every copy and to four pulls in five. They fail if scans or pulls are ignored, and if every pull gets the time of the slowest.
+
 The same reviewer noted that the aimed cases of the property tests meet the minimums alone, so the random seeds could stop reaching those paths unnoticed. The paths themselves are now always compared with the reference.
 
 Another test of that suite failed once in a full run: after the loss of one of 32 workers, a sender had 72 rows instead of 68. The driver had logged two healthy workers as slow, with 20 and 24 of their 64 rows left,
 while the suite's other tests ran in the same JVM. Six copies of the scenario at once gave 68 in all of 232 runs. The test now runs without the others, and its seed, workload and assertion are unchanged.
 That makes the failure rarer, and not impossible: the speeds are measured on the real clock.
+
+## Two failures under a heavy load
+
+**`StageFaultMatrixTest`, seed 265.** A blocked pivot waited at most 30 s for the whole background pass, which is most of a job. The failed run had the lowest priority under a load of 200.
+With 32 such cases on four busy cores, two waits took over 30 s, with the pass's requests in progress; without a limit they ended by 33 s, and all results were exact. The 30 s now apply to each step of the pass, and the seed keeps its 2 minutes.
+
+**`RecordedResponsesTest`.** Its log ends in the middle of a test. A JVM ends like that on SIGTERM, as an experiment confirmed; the shell would have reported SIGKILL, and the kernel counted no kill for memory. None of the suites beside it sends that signal to a process id.
+So the likely sender was another user of that machine: its 32,768 ids are shared by all threads, and a signal to a stale id reaches the process of the thread that has it now. `bin/run-suite` now records the exit status.
 
 ## Left unchanged
 

@@ -17,7 +17,7 @@ worker, so any disk sufficed.
 The same mistake was in `remove-worker`, which asks the other holders, and in the writes and checksums of an upload.
 
 **Tests.** `UploadRecoveryTest.repairsWhileTheDiskOfAnotherWorkerHangs` and `removesAWorkerWhileTheDiskOfAnotherHolderHangs` failed before. They hold the lock that a hung listing holds.
-The timeouts of reads, writes and checksums use the same class, and have no test of their own.
+The timeouts of reads, writes and checksums use the same class, which `UploadTransportTest` covers.
 
 **Cost.** While a disk hangs, a round that asks its worker takes 10 s longer. A worker that needs over 10 s to list its uploads counts as down for the repair. The scan of a new upload has no timeout,
 like that of any snapshot.

@@ -26,7 +26,7 @@ truncated. The file has two slots on different pages, each with a checksum, so i
 and rebuilt if both slots are damaged.
 
 Reading Ratis for this showed a second fault. After a crash of the process, it takes the entries of the open segment for synced, although they may only be in the page
-cache, and closes the segment without a sync. A later power cut could then remove committed entries. The recovery now syncs that segment. No test shows this one.
+cache, and closes the segment without a sync. A later power cut could then remove committed entries. The recovery now syncs that segment. `LogEndTest.syncsTheOpenSegmentThatItRecovers` shows that.
 
 ## Tests
 

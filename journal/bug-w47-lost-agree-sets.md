@@ -15,7 +15,7 @@
 | `NegativeCover.moveListToRuns` | The list was emptied before its runs were published. An error in between lost the sets at the next addition | The runs are published first |
 | `Checkpoint.capture` | It read the cover before the decided items, so a concurrent check could be saved without its sets | It reads the cover last |
 
-The last two were found by reading only, and have no test: the first needs an error at one small allocation, and no caller is known to run the second beside a check.
+The last two were found by reading only. `NegativeCoverHeapTest` and `ProgressLogTest` now show them; the second order is in `ProgressLog.saveIfDue`.
 
 **Tests.** `DriverHeapFaultTest` fails one of the driver's computations, chosen by its caller and at random, and requires exactly the reference's items up to the checked level. It failed
 for 5 of 40 seeds aimed at the buffer, and for 1 of 40 aimed at the whole search. `SetListTest` exhausts a real heap.
