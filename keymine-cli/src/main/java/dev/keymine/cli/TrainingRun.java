@@ -2,6 +2,7 @@ package dev.keymine.cli;
 
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.process.ProcessEnvironment;
+import dev.keymine.common.CarrierWatchdog;
 import java.io.OutputStream;
 
 /**
@@ -12,6 +13,7 @@ public final class TrainingRun {
   private TrainingRun() {}
 
   public static void main(String[] commandLines) {
+    CarrierWatchdog.startWatching(); // As Main.main does, whose classes the cache must have.
     ProcessEnvironment standard = ProcessEnvironment.createDefault();
     ProcessEnvironment silent =
         new ProcessEnvironment(
