@@ -42,6 +42,7 @@ const REASON_LABELS = {
   memory_exhausted: 'a worker ran out of memory',
   disk_full: 'the disk of a worker or a coordinator is full',
   driver_lost: 'its worker was lost repeatedly',
+  result_lost: 'its result was lost before a restore',
   shard_unavailable: 'a shard cannot be read',
   invalid_argument: 'an option needs to change',
   internal: 'internal error',

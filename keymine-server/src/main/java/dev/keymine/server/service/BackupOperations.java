@@ -109,7 +109,6 @@ final class BackupOperations {
     Backup all = opened.backup();
     Map<FileReference, FileContent> files = new LinkedHashMap<>();
     List<JobRecord> jobs = new ArrayList<>();
-    List<String> lostJobIds = new ArrayList<>();
     for (JobRecord job : all.jobs()) {
       try {
         if (job.result() != null) {
@@ -120,9 +119,12 @@ final class BackupOperations {
         if (failure.getCode() != ErrorCode.STATE_LOST) {
           throw failure;
         }
-        lostJobIds.add(job.getId());
+        // Without the job, the restored cluster would take it for deleted.
+        jobs.add(job.withLostResult());
       }
     }
+    List<String> lostJobIds =
+        jobs.stream().filter(JobRecord::hasLostResult).map(JobRecord::getId).toList();
     Map<Upload, ContentWriter> uploads =
         withUploads
             ? new UploadReader(state, log, transport).locateFiles(all.snapshots())
@@ -148,7 +150,7 @@ final class BackupOperations {
             .set(
                 "snapshots",
                 backup.snapshots().stream().map(stored -> stored.view().snapshot().name()).toList())
-            .set("job_count", jobs.size())
+            .set("job_count", jobs.size() - lostJobIds.size())
             .set("result_bytes", files.keySet().stream().mapToLong(FileReference::sizeBytes).sum())
             .set("omitted_unfinished_job_count", opened.unfinishedJobs().size())
             .set(

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicated state of a job. {@link JobState#HELD} is not stored: the leader derives it.
  *
- * @param reason the API name of a {@link PartialReason} or an {@code ErrorCode}, or {@link
- *     #DRIVER_LOST_REASON}
+ * @param reason the API name of a {@link PartialReason} or an {@code ErrorCode}, {@link
+ *     #DRIVER_LOST_REASON} or {@link #RESULT_LOST_REASON}
  * @param result for a job that is neither complete nor partial, its latest interim result, which
  *     becomes the job's result if the timeout passes while it has no driver
  */
@@ -28,6 +28,9 @@ public record JobRecord(
     long finishTimeMillis) {
   /** The reason of a job that failed because too many of its drivers were lost. */
   static final String DRIVER_LOST_REASON = "driver_lost";
+
+  /** The reason of a restored job whose result had been lost when its backup was written. */
+  private static final String RESULT_LOST_REASON = "result_lost";
 
   public static JobRecord createQueued(JobSubmission submission) {
     return new JobRecord(submission, JobState.QUEUED, JobExecution.INITIAL, null, null, null, 0);
@@ -121,6 +124,22 @@ public record JobRecord(
   JobRecord failJob(String failureReason, String failureMessage, long timeMillis) {
     return new JobRecord(
         submission, JobState.FAILED, execution, result, failureReason, failureMessage, timeMillis);
+  }
+
+  /** Returns the job as a backup has it if no coordinator has its result. */
+  public JobRecord withLostResult() {
+    return new JobRecord(
+        submission,
+        JobState.FAILED,
+        execution,
+        null,
+        RESULT_LOST_REASON,
+        "The job's result had been lost when the restored backup was written; an earlier backup may have it",
+        finishTimeMillis);
+  }
+
+  public boolean hasLostResult() {
+    return RESULT_LOST_REASON.equals(reason);
   }
 
   JobRecord cancel(long timeMillis) {

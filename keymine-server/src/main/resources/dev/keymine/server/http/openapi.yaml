@@ -1382,7 +1382,7 @@ components:
           type: [string, "null"]
           description: |
             Of a partial job, max_lhs, timeout, result_too_large, out_of_memory or disk_full.
-            Of a failed job, an error code or driver_lost.
+            Of a failed job, an error code, driver_lost or result_lost.
         message: {type: [string, "null"], description: "Why the job failed or is held; or that it was answered from a stored result. A list of jobs omits a cause that may quote a row value"}
         verdict:
           enum: [passed, warned, failed, null]

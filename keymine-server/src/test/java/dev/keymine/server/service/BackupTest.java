@@ -28,6 +28,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,6 +79,24 @@ class BackupTest {
 
     restoreBackup(backup);
     assertThat(readManifest(createBackup(target)).getLong("job_count")).isEqualTo(3);
+  }
+
+  @Test
+  void namesALostResultAgainAfterARestoreUntilItsJobIsDeleted() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory.resolve("source"))) {
+      for (Path file : paths.filter(path -> path.getParent().endsWith("files")).toList()) {
+        Files.write(file, new byte[16], StandardOpenOption.WRITE);
+      }
+    }
+    restoreBackup(createBackup(source));
+
+    assertThat(readManifest(createBackup(target)).getStrings("omitted_lost_jobs"))
+        .isEqualTo(jobIds);
+    assertThat(target.getLeader().getJob(User.ADMIN, jobIds.getFirst()).reason())
+        .isEqualTo("result_lost");
+
+    jobIds.forEach(id -> target.getLeader().deleteJob(User.ADMIN, id));
+    assertThat(readManifest(createBackup(target)).getStrings("omitted_lost_jobs")).isEmpty();
   }
 
   @Test
