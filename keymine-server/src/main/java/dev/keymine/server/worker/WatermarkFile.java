@@ -10,6 +10,7 @@ import java.lang.System.Logger.Level;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.zip.CRC32C;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class WatermarkFile implements AutoCloseable {
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+  private static final int SECTOR_BYTES = 512;
   private static final System.Logger LOGGER = System.getLogger(WatermarkFile.class.getName());
 
   private final Path path;
@@ -66,7 +68,7 @@ public final class WatermarkFile implements AutoCloseable {
     try {
       String content = Files.readString(path);
       String encoded = content.substring(content.indexOf('\n') + 1);
-      if (!content.equals(prependChecksum(encoded))) {
+      if (!content.stripLeading().equals(prependChecksum(encoded).stripLeading())) {
         throw new IOException("its checksum is wrong");
       }
       return StateCodec.decodeValue(encoded.getBytes(StandardCharsets.UTF_8), Watermark.class);
@@ -88,9 +90,7 @@ public final class WatermarkFile implements AutoCloseable {
       Watermark latest = watermark;
       if (latest != null && !latest.equals(stored)) {
         try {
-          DurableFiles.writeString(
-              path,
-              prependChecksum(new String(StateCodec.encodeValue(latest), StandardCharsets.UTF_8)));
+          writeWatermark(latest);
           stored = latest;
           hasFailed = false;
         } catch (IOException e) {
@@ -102,9 +102,22 @@ public final class WatermarkFile implements AutoCloseable {
     }
   }
 
+  /** Overwrites a file of one sector in place, which is atomic and works on a full disk. */
+  private void writeWatermark(Watermark latest) throws IOException {
+    String encoded = new String(StateCodec.encodeValue(latest), StandardCharsets.UTF_8);
+    int paddingLength = Math.max(0, SECTOR_BYTES - prependChecksum(encoded).length());
+    String content = prependChecksum(encoded + " ".repeat(paddingLength));
+    byte[] bytes = content.getBytes(StandardCharsets.UTF_8);
+    if (bytes.length == SECTOR_BYTES && path.toFile().length() == SECTOR_BYTES) {
+      Files.write(path, bytes, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+    } else {
+      DurableFiles.writeString(path, content);
+    }
+  }
+
   private static String prependChecksum(String encoded) {
     CRC32C checksum = new CRC32C();
     checksum.update(encoded.getBytes(StandardCharsets.UTF_8));
-    return checksum.getValue() + "\n" + encoded;
+    return "%10d\n%s".formatted(checksum.getValue(), encoded);
   }
 }
