@@ -239,13 +239,18 @@ public final class SharedDisk {
    */
   public OptionalLong freeSpace(long requiredBytes) {
     OptionalLong freeBytes = getFreeBytes();
-    return freeBytes.isPresent()
-            && freeBytes.getAsLong() < requiredBytes
-            && requiredBytes + MIN_FREE_BYTES <= freeBytes.getAsLong() + countCodeBytes()
-            && evictForFullDisk(
-                requiredBytes, this::getFreeBytes, EnumSet.of(Tier.IDLE_CACHE, Tier.COPIES))
-        ? getFreeBytes()
-        : freeBytes;
+    if (freeBytes.orElse(Long.MAX_VALUE) >= requiredBytes) {
+      return freeBytes;
+    }
+    // Another thread's eviction may have changed both the free bytes and the codes since.
+    synchronized (evictionLock) {
+      if (requiredBytes + MIN_FREE_BYTES <= getFreeBytes().orElse(0) + countCodeBytes()) {
+        var _ =
+            evictForFullDisk(
+                requiredBytes, this::getFreeBytes, EnumSet.of(Tier.IDLE_CACHE, Tier.COPIES));
+      }
+      return getFreeBytes();
+    }
   }
 
   /** Evicts until the disk has room for {@code bytes}, and returns whether it evicted anything. */

@@ -1,5 +1,6 @@
 package dev.keymine.storage.file;
 
+import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +15,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +56,36 @@ class SharedDiskTest {
   @Test
   void evictsByTierForAFullFileSystem() throws Exception {
     SmallDisk.runMain(FullFileSystem.class, directory, 1);
+  }
+
+  @Test
+  void seesTheSpaceThatAConcurrentEvictionFrees() throws Exception {
+    SmallDisk.runMain(ConcurrentEviction.class, directory, 4);
+  }
+
+  static final class ConcurrentEviction {
+    private static final int CACHE_BYTES = 3 << 20;
+    private static final int REQUIRED_BYTES = 2 << 20;
+
+    private ConcurrentEviction() {}
+
+    public static void main(String[] arguments) throws Exception {
+      Path cacheFile = Files.write(Path.of(arguments[0], "cache"), new byte[CACHE_BYTES]);
+      SharedDisk disk = new SharedDisk(cacheFile.getParent());
+      disk.addExistingBytes(DiskUse.CODES, CACHE_BYTES);
+      FutureTask<OptionalLong> secondRequest =
+          new FutureTask<>(() -> disk.freeSpace(REQUIRED_BYTES));
+      disk.addEvictor(
+          Tier.IDLE_CACHE,
+          () -> {
+            Thread thread = Thread.ofPlatform().start(secondRequest);
+            waitUntil(() -> thread.getState() == Thread.State.BLOCKED);
+            return cacheFile.toFile().delete();
+          });
+
+      assertThat(disk.freeSpace(REQUIRED_BYTES).orElseThrow()).isGreaterThan(REQUIRED_BYTES);
+      assertThat(secondRequest.get().orElseThrow()).isGreaterThan(REQUIRED_BYTES);
+    }
   }
 
   static final class FullFileSystem {
