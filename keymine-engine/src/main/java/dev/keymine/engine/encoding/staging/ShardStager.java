@@ -61,7 +61,8 @@ public final class ShardStager {
     }
   }
 
-  StagedShard stageShard(ShardReader reader, Compute compute, SplitScheduler scheduler) {
+  StagedShard stageShard(
+      ShardReader reader, Compute compute, String accountName, SplitScheduler scheduler) {
     List<Integer> readerIndexes =
         IntStream.rangeClosed(0, compute.getThreadCount()).boxed().toList();
     List<BatchStager> lastStagers;
@@ -72,7 +73,7 @@ public final class ShardStager {
           _ -> {
             boolean hasSplit = true;
             while (hasSplit) {
-              hasSplit = stageNextSplit(reader, compute, scheduler);
+              hasSplit = stageNextSplit(reader, compute, accountName, scheduler);
             }
           });
     } finally {
@@ -100,7 +101,8 @@ public final class ShardStager {
                 / Math.max(1, reader.getSizeBytes()));
   }
 
-  private boolean stageNextSplit(ShardReader reader, Compute compute, SplitScheduler scheduler) {
+  private boolean stageNextSplit(
+      ShardReader reader, Compute compute, String accountName, SplitScheduler scheduler) {
     ShardReader.Split split;
     BufferLimiter.Lease lease;
     Futures.acquirePermits(readPermit, 1);
@@ -109,7 +111,7 @@ public final class ShardStager {
       if (split == null) {
         return false;
       }
-      lease = scheduler.admitSplit(split);
+      lease = scheduler.admitSplit(accountName, split.estimateHeapBytes());
     } finally {
       readPermit.release();
     }

@@ -6,9 +6,10 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.Memory;
 import dev.keymine.engine.cluster.MemoryBudget;
 import dev.keymine.engine.cluster.MemoryBudget.Use;
-import dev.keymine.storage.spi.ShardReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,11 @@ final class SplitScheduler {
   /** The heap of a thread's stager and parser, whatever the size of its split. */
   private static final long BASE_BYTES_PER_SPLIT = 1 << 20;
 
-  private final Semaphore splitPermits;
+  private final int threadCount;
+
+  /** With common permits, their queue would divide the threads, and not the accounts' weights. */
+  private final Map<String, Semaphore> permitsByAccount = new ConcurrentHashMap<>();
+
   private final BufferLimiter splitMemory;
   private final long maxIdleSectionBytes;
 
@@ -31,17 +36,18 @@ final class SplitScheduler {
 
   SplitScheduler(Memory pool, int threadCount) {
     MemoryBudget budget = MemoryBudget.of(pool);
-    splitPermits = new Semaphore(threadCount + 1, true);
+    this.threadCount = threadCount;
     splitMemory = new BufferLimiter(pool, budget.getBytes(Use.PARSED_SPLITS));
     maxIdleSectionBytes = budget.getBytes(Use.SCAN_BUFFERS) / threadCount;
   }
 
-  /** Waits until {@code split} may be parsed. */
-  BufferLimiter.Lease admitSplit(ShardReader.Split split) {
+  /** Waits until a split of the compute account {@code accountName} may be parsed. */
+  BufferLimiter.Lease admitSplit(String accountName, long heapBytes) {
+    Semaphore splitPermits =
+        permitsByAccount.computeIfAbsent(accountName, _ -> new Semaphore(threadCount + 1, true));
     Futures.acquirePermits(splitPermits, 1);
     try {
-      BufferLimiter.Lease memory =
-          splitMemory.acquireBytes(BASE_BYTES_PER_SPLIT + split.estimateHeapBytes());
+      BufferLimiter.Lease memory = splitMemory.acquireBytes(BASE_BYTES_PER_SPLIT + heapBytes);
       return () -> {
         memory.close();
         splitPermits.release();

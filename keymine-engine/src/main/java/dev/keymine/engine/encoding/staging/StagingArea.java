@@ -545,7 +545,7 @@ public final class StagingArea implements AutoCloseable {
               tableAccount,
               tableBudgetBytes,
               () -> tableMemory.reservedBytes().get() > tableBudgetBytes);
-      StagedShard shard = stager.stageShard(reader, compute, splitScheduler);
+      StagedShard shard = stager.stageShard(reader, compute, tag.getAccountName(), splitScheduler);
       entry = new Entry(file, internSchema(schema), shard);
     } catch (RuntimeException | Error e) {
       store.delete();

@@ -25,6 +25,7 @@ import dev.keymine.storage.spi.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -94,6 +95,19 @@ class ShardStagerTest {
     }
   }
 
+  @Test
+  void admitsASplitWhileAnotherAccountHasAllItsPermits() {
+    SplitScheduler scheduler = new SplitScheduler(new MemoryPool(1L << 30), THREAD_COUNT);
+    for (int i = 0; i <= THREAD_COUNT; i++) {
+      var _ = scheduler.admitSplit("analyst", 0);
+    }
+
+    assertThat(
+            CompletableFuture.supplyAsync(
+                () -> scheduler.admitSplit("nightly", 0), Thread::startVirtualThread))
+        .succeedsWithin(Duration.ofMinutes(1));
+  }
+
   /** Each file in turn has a split on every thread, and then waits for its next read. */
   @Test
   void boundsTheBuffersOfAllOpenFilesByTheThreadCount() {
@@ -118,7 +132,9 @@ class ShardStagerTest {
           ConcurrentSplitReader reader = new ConcurrentSplitReader(resumed);
           scans.add(
               CompletableFuture.supplyAsync(
-                  () -> stager.stageShard(reader, threads.getShare("test", 1, true), scheduler),
+                  () ->
+                      stager.stageShard(
+                          reader, threads.getShare("test", 1, true), "test", scheduler),
                   Thread::startVirtualThread));
           waitUntil(() -> reader.barrier.getPhase() == 1);
         }
@@ -262,6 +278,7 @@ class ShardStagerTest {
           .stageShard(
               indexed ? new IndexedReader(reader) : reader,
               threads.getShare("test", 1, true),
+              "test",
               scheduler);
     }
   }
