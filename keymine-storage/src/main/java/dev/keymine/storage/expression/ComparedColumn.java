@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ComparedColumn {
   private static final int MAX_QUOTED_LENGTH = 60;
+  private static final float MIN_INEXACT_FLOAT = 0x1p24f;
 
   private final String name;
   private final DataType type;
@@ -267,14 +268,43 @@ public final class ComparedColumn {
         : RawValues.formatValue(type, value).getBytes(StandardCharsets.UTF_8);
   }
 
-  /** Returns a value in the declared type, or throws {@code INVALID_ARGUMENT}. */
-  public BigDecimal parseDeclaredValue(byte[] value) {
+  /**
+   * Returns whether the declared type is the one in which a database has spooled the column. A
+   * value that it lacks is then a special one, such as {@code infinity}.
+   */
+  public boolean hasSpooledType() {
+    return source != null && declaredType != null && declaredType.text().equals(source.valueType());
+  }
+
+  /** Returns a value in the declared type, or null if that lacks it. */
+  public @Nullable BigDecimal findDeclaredValue(byte[] value) {
     DeclaredType declared = Objects.requireNonNull(declaredType);
     String text = new String(convertToText(value), StandardCharsets.UTF_8);
     // The members of an enum may differ in their spaces.
-    BigDecimal number =
-        Objects.requireNonNull(declared.valueParser())
-            .parseValue(declared.domain() == ValueDomain.TEXT ? text : text.strip());
+    return Objects.requireNonNull(declared.valueParser())
+        .parseValue(
+            declared.domain() == ValueDomain.TEXT ? text : restoreDigits(text.strip(), declared));
+  }
+
+  /** Returns a stored number as the digits of a time's notation, with its leading zeros. */
+  private String restoreDigits(String text, DeclaredType declared) {
+    boolean isNumber =
+        ValueDomain.ofType(type) == ValueDomain.NUMBER
+            || (source != null && "decimal".equals(source.valueType()));
+    BigDecimal number = declared.digitCount() > 0 && isNumber ? PlainValue.parseNumber(text) : null;
+    // A float has rounded a greater integer.
+    if (number == null
+        || (type.kind() == DataType.Kind.FLOAT && number.floatValue() >= MIN_INEXACT_FLOAT)) {
+      return text;
+    }
+    String digits = ValueDomain.formatNumber(number);
+    return "0".repeat(Math.max(0, declared.digitCount() - digits.length())) + digits;
+  }
+
+  /** Returns a value in the declared type, or throws {@code INVALID_ARGUMENT}. */
+  public BigDecimal parseDeclaredValue(byte[] value) {
+    DeclaredType declared = Objects.requireNonNull(declaredType);
+    BigDecimal number = findDeclaredValue(value);
     if (number == null) {
       throw createError(
           "Column '%s' has the value %s, which does not have its declared type %s%s"
@@ -284,7 +314,8 @@ public final class ComparedColumn {
         && source.family() == Family.UNKNOWN
         && declared.domain() != ValueDomain.TEXT) {
       // Release 0.5.0 also spooled some numbers and times as text, in the plain notation.
-      BigDecimal plain = PlainValue.parseInDomain(declared.domain(), text.strip());
+      BigDecimal plain =
+          PlainValue.parseInDomain(declared.domain(), decodeText(convertToText(value)));
       if (plain != null && plain.compareTo(number) != 0) {
         throw createError(
             "Column '%s' is in a database snapshot of release 0.5.0, which lacks the column's type, so its value %s may not be in the declared notation %s; create the snapshot again"

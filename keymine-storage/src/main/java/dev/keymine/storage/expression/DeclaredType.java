@@ -16,9 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param valueParser reads the declared notation; null for {@code text}, and for an {@code enum}
  *     without members
  * @param literalParser reads a literal that is not in the declared notation
+ * @param digitCount see {@link TimeNotation#countDigits}; 0 unless the type is a time
  */
 record DeclaredType(
-    String text, ValueDomain domain, @Nullable Parser valueParser, Parser literalParser) {
+    String text,
+    ValueDomain domain,
+    @Nullable Parser valueParser,
+    Parser literalParser,
+    int digitCount) {
   static final String DATE_KIND = "date";
 
   private static final Pattern SYNTAX =
@@ -37,6 +42,11 @@ record DeclaredType(
   interface Parser {
     /** Returns null if {@code text} is no value of the type. */
     @Nullable BigDecimal parseValue(String text);
+  }
+
+  private DeclaredType(
+      String text, ValueDomain domain, @Nullable Parser valueParser, Parser literalParser) {
+    this(text, domain, valueParser, literalParser, 0);
   }
 
   /** Throws {@link IllegalArgumentException}, with the cause, if {@code text} is malformed. */
@@ -76,7 +86,8 @@ record DeclaredType(
             text,
             times.domain(),
             kind.equals(DATE_KIND) ? times::parseDate : times::parseValue,
-            times::parseIso);
+            times::parseIso,
+            notation == null ? 0 : TimeNotation.countDigits(notation));
       }
       default ->
           throw new IllegalArgumentException(

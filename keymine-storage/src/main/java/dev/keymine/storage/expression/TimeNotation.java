@@ -42,6 +42,10 @@ record TimeNotation(
   private static final Pattern PATTERN_FIELD =
       Pattern.compile("'[^']*+'|(\\p{Alpha})\\1*+|[\\[\\]]");
 
+  /** Each letter stands for one digit. */
+  private static final Pattern DIGIT_FIELDS =
+      Pattern.compile("(?:yy|uu|MM(?!M)|dd|DDD|HH|kk|mm|ss|S)++");
+
   private static final String COMMON_LETTERS =
       "y is the year, M the month, d the day, H the hour, m the minute and s the second";
 
@@ -74,6 +78,16 @@ record TimeNotation(
               .formatted(kind));
     }
     return notation;
+  }
+
+  /**
+   * Returns the length to which zeros pad a number in {@code pattern}, or 0 if that has more than
+   * digits. A leading year of four digits gets none, since 270201 is not in the year 27.
+   */
+  static int countDigits(String pattern) {
+    return !DIGIT_FIELDS.matcher(pattern).matches()
+        ? 0
+        : pattern.startsWith("yyyy") || pattern.startsWith("uuuu") ? 1 : pattern.length();
   }
 
   /** Refuses letters that are ambiguous, or that mean another field in SQL, strftime or Excel. */

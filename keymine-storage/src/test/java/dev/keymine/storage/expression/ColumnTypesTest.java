@@ -303,6 +303,28 @@ class ColumnTypesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "1022027, date:ddMMyyyy, 2027-02-01",
+    "70201, date:yyMMdd, 2007-02-01",
+    "5, time:HHmmss, 00:00:05",
+    "20270201::double, date:yyyyMMdd, 2027-02-01",
+    "1022027.00, date:ddMMyyyy, 2027-02-01"
+  })
+  void readsANumberAsTheDigitsOfATime(String number, String type, String expected)
+      throws Exception {
+    Path file = writeParquet("SELECT " + number + " AS day");
+    assertThat(selectRows(file, "day = '" + expected + "'", "day=" + type)).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"270201", "20270201.5::double", "20270203::float", "-20270201"})
+  void refusesANumberThatLacksDigitsOfItsDate(String number) throws Exception {
+    Path file = writeParquet("SELECT " + number + " AS day");
+    assertThatThrownBy(() -> selectRows(file, "day > '2027-01-01'", "day=date:yyyyMMdd"))
+        .hasMessageContaining("does not have its declared type");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "value",

@@ -8,6 +8,7 @@ import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.DataType;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -32,6 +33,10 @@ final class ValueConverter {
   private final DataType type;
   private final ValueDomain domain;
   private final JoinKey.InvalidText invalidText;
+
+  /** A search compares every column, also one with a database's {@code infinity}. */
+  private final boolean keepsSpecialValues;
+
   private final byte[] digits = new byte[MAX_DECIMAL_LENGTH + Words.PADDING_BYTES];
 
   ValueConverter(ComparedColumn column, ValueDomain domain, JoinKey.InvalidText invalidText) {
@@ -39,6 +44,7 @@ final class ValueConverter {
     type = column.getType();
     this.domain = domain;
     this.invalidText = invalidText;
+    keepsSpecialValues = invalidText != JoinKey.InvalidText.CHECK && column.hasSpooledType();
   }
 
   /** Returns the canonical values, which may be in {@code buffer}. */
@@ -98,8 +104,21 @@ final class ValueConverter {
     } else if (domain.isText()) {
       appendBytes(column.convertToText(value), buffer);
     } else {
-      appendString(ValueDomain.formatNumber(column.parseDeclaredValue(value)), buffer);
+      BigDecimal number =
+          keepsSpecialValues ? column.findDeclaredValue(value) : column.parseDeclaredValue(value);
+      appendString(
+          number == null ? convertSpecialValue(value) : ValueDomain.formatNumber(number), buffer);
     }
+  }
+
+  /** NaN and the infinities equal those of floating point, and a date equals its midnight. */
+  private String convertSpecialValue(byte[] value) {
+    String number =
+        domain == ValueDomain.NUMBER ? domain.convertText(value, 0, value.length) : null;
+    return number != null
+        ? number
+        : (char) JoinKey.INVALID_PREFIX
+            + new String(value, StandardCharsets.ISO_8859_1).replaceFirst(" 00:00:00$", "");
   }
 
   private void appendLong(long value, ValueBuffer buffer) {
