@@ -46,6 +46,7 @@ public final class LocalCluster {
   private final Map<String, NodeProcess> nodes = new LinkedHashMap<>();
   private final List<String> extraArguments = new ArrayList<>();
   private final List<String> workerArguments = new ArrayList<>();
+  private final List<String> coordinatorJavaOptions = NodeJavaOptions.forCoordinator();
   private final Map<String, String> workerVariables = new HashMap<>();
 
   /** One row of {@code cluster status}. {@code pid} is null for a node that is down. */
@@ -136,6 +137,11 @@ public final class LocalCluster {
   /** Sets an environment variable of the workers that this object starts. */
   public void setWorkerVariable(String name, String value) {
     workerVariables.put(name, value);
+  }
+
+  /** Sets a system property of the coordinators that this object starts. */
+  void setCoordinatorProperty(String name, String value) {
+    coordinatorJavaOptions.add("-D" + name + "=" + value);
   }
 
   /** Adds options to the command line of the workers that this object starts. */
@@ -260,7 +266,7 @@ public final class LocalCluster {
           node.launchProcess(
               arguments,
               isWorker ? workerVariables : Map.of(),
-              isWorker ? NodeJavaOptions.forWorker(settings) : NodeJavaOptions.forCoordinator(),
+              isWorker ? NodeJavaOptions.forWorker(settings) : coordinatorJavaOptions,
               isWorker && settings.countWorkersPerCore() > 1);
       long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
       while (node.readAddress().isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.keymine.cli.cluster;
 
+import dev.keymine.engine.snapshot.Connector;
 import dev.keymine.storage.database.DatabaseAccess;
 import dev.keymine.storage.spi.DatabaseUrl;
 import java.io.IOException;
@@ -73,6 +74,7 @@ public final class TemporaryCluster implements AutoCloseable {
       LocalCluster created = LocalCluster.create(directory, settings);
       cluster = created;
       created.bindToCurrentProcess();
+      created.setCoordinatorProperty(Connector.SINGLE_JOB_PROPERTY, "true");
       created.setWorkerVariable(
           DatabaseAccess.HOSTS_VARIABLE,
           databases.stream().map(DatabaseUrl::getAddress).collect(Collectors.joining(",")));

@@ -14,6 +14,9 @@ import java.util.stream.Stream;
  * its shards and their schema, and passes them to {@link SnapshotBuilder#buildSnapshot}.
  */
 public interface Connector {
+  /** The system property of a coordinator that ends after one job, which checks its own columns. */
+  String SINGLE_JOB_PROPERTY = "keymine.singleJob";
+
   /**
    * Finds the table on a cluster.
    *
@@ -57,9 +60,16 @@ public interface Connector {
    */
   Snapshot createSnapshot(JobTag tag, UnaryOperator<TableSchema> projection);
 
-  /** The same for a stored snapshot, which must serve jobs on any of its columns. */
+  /**
+   * The same for a stored snapshot, which must serve jobs on any of its columns unless {@link
+   * #SINGLE_JOB_PROPERTY} is set.
+   */
   default Snapshot createSnapshot(JobTag tag) {
-    return createSnapshot(tag, SchemaInference::requireEveryColumn);
+    return createSnapshot(
+        tag,
+        Boolean.getBoolean(SINGLE_JOB_PROPERTY)
+            ? UnaryOperator.identity()
+            : SchemaInference::requireEveryColumn);
   }
 
   /**
