@@ -232,9 +232,10 @@ class DatabaseClusterTest {
   @EnumSource
   void createsNoSnapshotIfAShardIsKilledDuringTheRead(Product product) throws IOException {
     DatabaseShards shards = shardsByProduct.get(product);
-    CommandResult result = createDuringFault(product, shards.getServer(0)::killProcess);
+    CommandResult result =
+        createDuringFault(product, shards.getServer(0)::killProcess, "--retry-timeout", "1s");
     shards.getServer(0).startProcess();
-    result.assertFailure(2, "127.0.0.1:" + proxyPorts.get(product));
+    result.assertFailure(1, "127.0.0.1:" + proxyPorts.get(product));
     assertThat(fixture.runCommand("snapshot", "show", "s" + snapshotCount).error())
         .contains("does not exist");
     shards.waitUntilUnused();
@@ -255,6 +256,13 @@ class DatabaseClusterTest {
     assertWholeOrAbsent(product, () -> fixture.killNode(leaderId));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void readsAgainIfAConnectionIsLostDuringTheRead(Product product) throws IOException {
+    createDuringFault(product, () -> {}).assertSuccess();
+    assertWhole("s" + snapshotCount);
+  }
+
   private void assertWholeOrAbsent(Product product, Runnable fault) throws IOException {
     DatabaseShards shards = shardsByProduct.get(product);
     CommandResult result =
@@ -272,7 +280,8 @@ class DatabaseClusterTest {
     waitUntilNoOrphanedSpool();
   }
 
-  private CommandResult createDuringFault(Product product, Runnable fault) throws IOException {
+  private CommandResult createDuringFault(Product product, Runnable fault, String... options)
+      throws IOException {
     DatabaseShards shards = shardsByProduct.get(product);
     String address = shards.getServer(0).getAddress();
     CompletableFuture<Boolean> hasRun = new CompletableFuture<>();
@@ -297,7 +306,8 @@ class DatabaseClusterTest {
                       .getServer(0)
                       .getUrl("guarded")
                       .replace(address, "127.0.0.1:" + proxyPorts.get(product)),
-                  shards.getServer(1).getUrl("guarded")));
+                  shards.getServer(1).getUrl("guarded")),
+              options);
       assertThat(proxy.wasTriggered()).as(result.error()).isTrue();
       assertThat(hasRun.join()).isTrue();
       return result;

@@ -301,6 +301,20 @@ abstract class DatabaseEqualityContract {
         .contains("Inner join: 1 row");
   }
 
+  /** The last of two {@code literals} is special. It is an orphan unless both tables have it. */
+  void assertFindsForeignKeyOnlyWithSpecialValue(String type, String otherType, String literals) {
+    String url = shards.getServer(0).getUrl() + "?table=";
+    String left = url + createTable(type, literals + "|" + literals) + "_all";
+    for (String values : List.of(literals, literals.replaceFirst("\\|.*", ""))) {
+      String right = createTable(otherType, values) + "_all";
+      String report =
+          CommandResult.runCommand(Map.of(), "foreign-keys", left, url + right).assertSuccess();
+      assertThat(report.contains("(v) -> " + right + " (v)"))
+          .as(report)
+          .isEqualTo(values.equals(literals));
+    }
+  }
+
   /** Lists the duplicates of {@code literal} in two tables of the first server. */
   CommandResult listShardsOfTwoTypes(String type, String otherType, String literal) {
     String url = shards.getServer(0).getUrl() + "?table=";

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.keymine.testsupport.DatabaseServer;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,7 +28,6 @@ class MariaDbEqualityTest extends MySqlEqualityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "X88", message = "collation weights exceed max_allowed_packet")
   void profilesATableWithoutItsColumnOfLongText() {
     String table =
         createTable(
@@ -37,5 +35,9 @@ class MariaDbEqualityTest extends MySqlEqualityTest {
             "concat('é', repeat('a', 1100000))|'b'");
     assertThat(runCommand("profile", table, "--exclude-columns", "v").assertSuccess())
         .contains("2 rows");
+    assertThat(runCommand("profile", table).error())
+        .contains("'v'", "max_allowed_packet", "--exclude-columns");
+    assertThat(runCommand("violations", table, "--lhs", "", "--rhs", "id").assertSuccess())
+        .hasSizeGreaterThan(1_100_000);
   }
 }

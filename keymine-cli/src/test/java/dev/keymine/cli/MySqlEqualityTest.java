@@ -5,7 +5,6 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.keymine.testsupport.DatabaseServer;
 import dev.keymine.testsupport.DatabaseServer.Product;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -373,10 +372,38 @@ class MySqlEqualityTest extends DatabaseEqualityContract {
   }
 
   @Test
-  @ExpectedFailure(bug = "X89", message = "unsigned, but int")
   void acceptsShardsWithUnsignedIntegersOfTwoWidths() {
     assertThat(parseGroups(listShardsOfTwoTypes("int", "bigint", "7"))).hasSize(1);
     assertThat(parseGroups(listShardsOfTwoTypes("int unsigned", "bigint unsigned", "7")))
         .hasSize(1);
+  }
+
+  @Test
+  void readsUnsignedIntegersOfTwoWidthsAsTheWiderAndRefusesASignedOne() {
+    String url = shards.getServer(0).getUrl() + "?table=";
+    String narrow = url + createTable("int unsigned", "4294967295|4294967295") + "_all";
+    String wide = url + createTable("bigint unsigned", "~0|~0|4294967295") + "_all";
+    String signed = url + createTable("bigint", "-1") + "_all";
+    assertThat(
+            CommandResult.runCommand(Map.of(), "violations", narrow, wide, "--lhs", "v")
+                .assertSuccess())
+        .hasLineCount(6)
+        .contains("18446744073709551615", "4294967295");
+    assertThat(CommandResult.runCommand(Map.of(), "profile", narrow, signed, wide).error())
+        .contains("column 'v' is bigint");
+  }
+
+  @Test
+  void findsAForeignKeyWithAZeroDate() {
+    assertFindsForeignKeyOnlyWithSpecialValue("date", "datetime", "'2027-01-31'|'0000-00-00'");
+  }
+
+  @Test
+  void ordersTheErrorValueOfAnEnumBeforeItsMembers() {
+    String table = createTable("enum('open', 'done')", "'open'|'open'|'x'|'y'|'done'|'done'");
+    assertThat(listGroups(table, "v", "--rule-where", "v = 'open'")).containsExactly("0,1");
+    assertThat(listGroups(table, "v", "--rule-where", "v <> 'open'")).containsExactly("2,3", "4,5");
+    assertThat(listGroups(table, "v", "--rule-where", "v < 'open'")).containsExactly("2,3");
+    assertThat(listGroups(table, "v", "--rule-where", "v = ''")).containsExactly("2,3");
   }
 }

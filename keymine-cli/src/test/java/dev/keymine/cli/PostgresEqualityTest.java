@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.keymine.testsupport.DatabaseServer;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PostgresEqualityTest extends DatabaseEqualityContract {
   @Override
@@ -288,7 +292,6 @@ class PostgresEqualityTest extends DatabaseEqualityContract {
 
   /** From version 17 on, {@code CREATE INDEX} itself needs a body whose names are qualified. */
   @Test
-  @ExpectedFailure(bug = "X87", message = "function fold_case(text) does not exist")
   void readsATableWithAnIndexOnAFunctionWithAnUnqualifiedName() {
     DatabaseServer server = shards.getServer(0);
     String table = createTable("text", "'Oslo'|'Oslo'") + "_all";
@@ -297,6 +300,8 @@ class PostgresEqualityTest extends DatabaseEqualityContract {
         CREATE FUNCTION fold_case(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)';
         CREATE FUNCTION fold_name(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT public.fold_case($1)';
         CREATE INDEX ON %s (fold_name(v));
+        -- It matches a call in the query of the catalog better than the built-in function does.
+        CREATE FUNCTION unnest(oid[]) RETURNS SETOF oid LANGUAGE plpgsql AS 'BEGIN RAISE ''overridden''; END';
         CREATE OR REPLACE FUNCTION fold_name(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT fold_case($1)'
         """
             .formatted(table));
@@ -308,7 +313,6 @@ class PostgresEqualityTest extends DatabaseEqualityContract {
   }
 
   @Test
-  @ExpectedFailure(bug = "X90", message = "the rows after the DELETE in Europe/Berlin")
   void deletesARowWithATimestampRangeInAnyTimeZone() throws IOException {
     DatabaseServer server = shards.getServer(0);
     server.execute(
@@ -324,5 +328,96 @@ class PostgresEqualityTest extends DatabaseEqualityContract {
     assertThat(server.queryRows("SELECT id FROM bookings"))
         .as("the rows after the DELETE in Europe/Berlin")
         .containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          timestamptz[] | '{2027-01-02 03:00Z}' | '{2027-01-02 04:00Z}' | TimeZone = 'Asia/Tokyo'
+          daterange     | '[2027-01-02,)'       | '[2027-02-01,)'       | DateStyle = 'SQL, DMY'
+          interval[]    | '{-1 day +2 hours}'   | '{-1 day -2 hours}'   | IntervalStyle = sql_standard
+          bytea[]       | '{a}'                 | '{A}'                 | bytea_output = escape
+          """)
+  void deletesOnlyAnUnchangedValueWhoseTextDependsOnTheSession(
+      String type, String literal, String changed, String setting) throws IOException {
+    DatabaseServer server = shards.getServer(0);
+    String table = createTable(type, literal + "|" + literal + "|" + literal) + "_all";
+    server.execute("ALTER TABLE " + table + " ADD COLUMN twin int DEFAULT 1");
+    String script = writeStatements(List.of(server.getUrl()), table, "twin");
+    server.execute("UPDATE %s SET v = %s WHERE id = 2".formatted(table, changed));
+    // The driver accepts only its own DateStyle between statements.
+    server.execute("BEGIN; SET LOCAL " + setting + ";" + script + "COMMIT");
+    assertThat(server.queryRows("SELECT id FROM " + table + " ORDER BY id"))
+        .containsExactly("0", "2");
+  }
+
+  /** The table has each byte beyond ASCII twice. Some of them have no character. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SQL_ASCII",
+        "LATIN1",
+        "LATIN3",
+        "ISO_8859_6",
+        "ISO_8859_7",
+        "ISO_8859_8",
+        "WIN874",
+        "WIN1250",
+        "WIN1251",
+        "WIN1252",
+        "WIN1253",
+        "WIN1254",
+        "WIN1255",
+        "WIN1256",
+        "WIN1257",
+        "WIN1258"
+      })
+  void listsAndDeletesEveryByteOfAnEncoding(String encoding) throws IOException, SQLException {
+    DatabaseServer server = shards.getServer(0);
+    server.execute(
+        "CREATE DATABASE \"%1$s\" ENCODING '%1$s' LOCALE 'C' TEMPLATE template0"
+            .formatted(encoding));
+    String url = server.getUrl().replace(DatabaseServer.DATABASE, encoding);
+    try (Connection connection = server.connect(encoding);
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE TABLE places AS SELECT id, ARRAY[convert_from('\\xc4e4', 'SQL_ASCII')] AS note,
+            convert_from(set_byte('axb', 1, 128 + id % 128), 'SQL_ASCII') AS v FROM generate_series(0, 255) id;
+          ALTER TABLE places ADD PRIMARY KEY (id)
+          """);
+      String listing =
+          CommandResult.runCommand(
+                  Map.of(), "violations", url + "?table=places", "--lhs", "v", "--columns", "v")
+              .assertSuccess();
+      assertThat(listing).hasLineCount(257);
+      for (int id = 0; id < 128; id++) {
+        try (ResultSet row = statement.executeQuery("SELECT v FROM places WHERE id = " + id)) {
+          assertThat(row.next()).isTrue();
+          assertThat(listing).contains("\"%d\",\"%s\"\n".formatted(id, row.getString(1)));
+        } catch (SQLException e) {
+          assertThat(e.getSQLState()).as("a byte without a character").isIn("22021", "22P05");
+        }
+      }
+      statement.execute(writeStatements(List.of(url), "places", "v"));
+      assertThat(statement.executeUpdate("DELETE FROM places WHERE id >= 128")).isZero();
+      assertThat(statement.executeUpdate("DELETE FROM places")).isEqualTo(128);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          date         ; timestamp ; '2027-01-31'|'infinity'
+          numeric(6,2) ; float8    ; 1.5|'NaN'
+          """)
+  void findsAForeignKeyWithASpecialValue(String type, String referencedType, String literals) {
+    assertFindsForeignKeyOnlyWithSpecialValue(type, referencedType, literals);
   }
 }

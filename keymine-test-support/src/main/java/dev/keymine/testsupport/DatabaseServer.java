@@ -335,7 +335,7 @@ public final class DatabaseServer implements AutoCloseable {
     }
   }
 
-  private Connection connect(String database) throws SQLException {
+  public Connection connect(String database) throws SQLException {
     System.setProperty("mariadb.logging.disable", "true");
     String url =
         product == Product.POSTGRESQL

@@ -5,6 +5,7 @@ import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DataType.Kind;
 import dev.keymine.storage.spi.DatabaseSource.ColumnForm;
 import dev.keymine.storage.spi.DatabaseSource.Match;
+import dev.keymine.storage.spi.DatabaseSource.Position;
 import dev.keymine.storage.spi.DatabaseUrl;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -18,8 +19,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the condition that a database column still has a spooled value. Literals are ASCII. */
-record SqlConditions(DatabaseUrl.Dialect dialect) {
+/**
+ * Writes the condition that a database column still has a spooled value. Literals are ASCII.
+ *
+ * @param encoding see {@link Position#encoding}
+ */
+record SqlConditions(DatabaseUrl.Dialect dialect, @Nullable String encoding) {
   private static final BigDecimal SECONDS_PER_MONTH = BigDecimal.valueOf(30 * 86_400);
   private static final Pattern YEAR = Pattern.compile("([+-]?\\d+)(-.*)");
 
@@ -46,7 +51,8 @@ record SqlConditions(DatabaseUrl.Dialect dialect) {
     if (form.match() != Match.VALUE) {
       conditions.add(
           isPostgres
-              ? column + "::text COLLATE \"C\" = " + formatPostgresValue(Kind.TEXT, type, value)
+              ? formatPostgresText(
+                  column, form.match(), formatPostgresValue(Kind.TEXT, type, value))
               : String.format(
                   form.match() == Match.HEX
                       ? "CAST(HEX(%s) AS BINARY) = %s"
@@ -57,14 +63,29 @@ record SqlConditions(DatabaseUrl.Dialect dialect) {
     return String.join(" AND ", conditions);
   }
 
+  /**
+   * The text of an unsupported type may depend on the session, as on its time zone. CASE gives the
+   * literal the column's type, so that the same session formats both.
+   */
+  private static String formatPostgresText(String column, Match match, String literal) {
+    return column
+        + "::text COLLATE \"C\" = "
+        + (match == Match.TEXT
+            ? "(CASE WHEN FALSE THEN %s ELSE %s END)::text".formatted(column, literal)
+            : literal);
+  }
+
   /** The literal has no type, so the server reads it as that of the column. */
-  private static String formatPostgresValue(Kind kind, DataType type, byte[] value) {
+  private String formatPostgresValue(Kind kind, DataType type, byte[] value) {
     String text =
         switch (kind) {
           case BINARY -> "\\x" + HexFormat.of().formatHex(value);
           case DATE, TIMESTAMP, TIMESTAMP_UTC -> convertYear(RawValues.formatValue(type, value));
           case DURATION -> convertInterval(RawValues.formatValue(type, value));
-          default -> RawValues.formatValue(type, value);
+          default ->
+              kind == Kind.TEXT && Position.UNDECLARED_ENCODING.equals(encoding)
+                  ? new String(value, StandardCharsets.ISO_8859_1)
+                  : RawValues.formatValue(type, value);
         };
     if (isPlain(text)) {
       return "'" + text.replace("'", "''") + "'";
@@ -73,14 +94,26 @@ record SqlConditions(DatabaseUrl.Dialect dialect) {
         .mapToObj(point ->
             point == '\'' || point == '\\'
                 ? Character.toString(point).repeat(2)
-                : point >= ' ' && point <= '~'
-                    ? Character.toString(point)
-                    : "\\U%08X".formatted(point))
+                : point >= ' ' && point <= '~' ? Character.toString(point) : formatEscape(point))
         .collect(Collectors.joining("", "E'", "'"));
+  }
+
+  /** The server refuses the escape of a character that its encoding lacks. */
+  private String formatEscape(int point) {
+    int storedByte = point & 0xff;
+    boolean isByte =
+        Position.UNDECLARED_ENCODING.equals(encoding)
+            || (encoding != null
+                && !encoding.equals("UTF8")
+                && point == Position.UNASSIGNED_BYTE_OFFSET + storedByte);
+    return isByte ? "\\x%02X".formatted(storedByte) : "\\U%08X".formatted(point);
   }
 
   /** The seconds of an interval are limited, and 30 days equal a month. */
   private static String convertInterval(String text) {
+    if (text.endsWith("infinity")) {
+      return text;
+    }
     BigDecimal[] parts =
         new BigDecimal(text.replace(" s", "")).divideAndRemainder(SECONDS_PER_MONTH);
     return parts[0].signum() == 0

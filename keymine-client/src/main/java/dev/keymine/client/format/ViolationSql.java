@@ -22,7 +22,6 @@ import java.util.StringJoiner;
 public final class ViolationSql {
   private final ViolationFile file;
   private final RemovalTarget target;
-  private final SqlConditions conditions;
 
   /** The rows that are not kept, with and without a statement. */
   public record Counts(long statementCount, long commentCount) {}
@@ -37,7 +36,6 @@ public final class ViolationSql {
     }
     this.file = file;
     target = found;
-    conditions = new SqlConditions(target.dialect());
   }
 
   /**
@@ -106,6 +104,8 @@ public final class ViolationSql {
 
   private String formatConditions(String prefix, ViolationFile.Row row, boolean onlyKey) {
     List<String> names = file.getHeader().columns();
+    SqlConditions conditions =
+        new SqlConditions(target.dialect(), target.encodingsByShard().get(getShard(row)));
     StringJoiner joined = new StringJoiner(" AND ");
     for (int i = 0; i < names.size(); i++) {
       boolean isKey = target.primaryKey().contains(names.get(i));

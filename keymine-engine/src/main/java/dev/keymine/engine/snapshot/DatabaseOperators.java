@@ -10,12 +10,15 @@ import dev.keymine.engine.cluster.MemoryBudget.Use;
 import dev.keymine.engine.cluster.PeriodicTask;
 import dev.keymine.engine.snapshot.DatabaseRequests.BeginSnapshot;
 import dev.keymine.engine.snapshot.DatabaseRequests.CloseShard;
+import dev.keymine.engine.snapshot.DatabaseRequests.OpenRanges;
 import dev.keymine.engine.snapshot.DatabaseRequests.OpenShard;
 import dev.keymine.engine.snapshot.DatabaseRequests.Outcome;
+import dev.keymine.engine.snapshot.DatabaseRequests.PrepareSnapshot;
 import dev.keymine.engine.snapshot.DatabaseRequests.ReleaseLock;
 import dev.keymine.engine.snapshot.DatabaseRequests.SpoolShard;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.database.DatabaseAccess;
+import dev.keymine.storage.database.DatabaseFailures;
 import dev.keymine.storage.database.DatabaseShard;
 import dev.keymine.storage.spool.SpoolWriter;
 import java.io.IOException;
@@ -25,7 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.apache.commons.io.function.IOConsumer;
 
 /** The worker side of {@link DatabaseTable}. */
@@ -37,6 +40,13 @@ public final class DatabaseOperators implements AutoCloseable {
 
   /** Limits the load on a server. */
   private static final int MAX_RANGE_COUNT = 4;
+
+  /** The steps of an attempt, in their order. */
+  private enum Step {
+    PREPARE,
+    BEGIN,
+    RELEASE
+  }
 
   /** Where a worker keeps its spools. */
   public interface SpoolStore {
@@ -64,21 +74,10 @@ public final class DatabaseOperators implements AutoCloseable {
 
   public void registerHandlers(RequestRouter router) {
     router.register(OpenShard.class, this::openShard);
-    router.register(
-        BeginSnapshot.class,
-        request ->
-            getSession(request.sessionId())
-                .runStep(
-                    2 * request.attemptIndex(),
-                    shard ->
-                        shard.tryBeginSnapshot(Duration.ofMillis(request.lockTimeoutMillis()))));
-    router.register(
-        ReleaseLock.class,
-        request ->
-            getSession(request.sessionId())
-                .runStep(
-                    2 * request.attemptIndex() + 1,
-                    shard -> shard.releaseLock(request.keepsSnapshot())));
+    router.register(OpenRanges.class, this::openRanges);
+    router.register(PrepareSnapshot.class, this::prepareSnapshot);
+    router.register(BeginSnapshot.class, this::beginSnapshot);
+    router.register(ReleaseLock.class, this::releaseLock);
     router.register(SpoolShard.class, this::spoolShard);
     router.registerAction(CloseShard.class, request -> closeSession(request.sessionId()));
   }
@@ -90,17 +89,57 @@ public final class DatabaseOperators implements AutoCloseable {
   }
 
   private OpenShard.Result openShard(OpenShard request) {
-    // A range waits for its server about half of the time.
-    int maxRangeCount =
-        Math.clamp(2L * threadCount / request.workerShardCount(), 1, MAX_RANGE_COUNT);
-    DatabaseShard opened =
-        DatabaseShard.open(request.url(), access, request.needsLock(), maxRangeCount);
+    DatabaseShard opened;
+    try {
+      opened = DatabaseShard.open(request.url(), access, request.needsLock());
+    } catch (KeymineException e) {
+      if (DatabaseFailures.isConnectionLimit(e)) {
+        return new OpenShard.Result(null, e.getMessage());
+      }
+      throw e;
+    }
     DatabaseShard shard =
         sessions.computeIfAbsent(request.sessionId(), _ -> new Session(opened)).shard;
     if (!shard.equals(opened)) {
       opened.close();
     }
-    return new OpenShard.Result(shard.getLayout(), shard.getRangeCount());
+    return new OpenShard.Result(shard.getLayout(), null);
+  }
+
+  private OpenRanges.Result openRanges(OpenRanges request) {
+    // A range waits for its server about half of the time.
+    int maxRangeCount =
+        Math.min(2 * threadCount / request.workerShardCount(), request.maxConnectionCount());
+    return new OpenRanges.Result(
+        getSession(request.sessionId()).openRanges(Math.min(maxRangeCount, MAX_RANGE_COUNT)));
+  }
+
+  private Outcome prepareSnapshot(PrepareSnapshot request) {
+    return getSession(request.sessionId())
+        .runStep(
+            request.attemptIndex(),
+            Step.PREPARE,
+            shard -> Outcome.ofSuccess(shard.tryPrepareSnapshot(request.excludesMaintenance())));
+  }
+
+  private Outcome beginSnapshot(BeginSnapshot request) {
+    Duration timeout = Duration.ofMillis(request.lockTimeoutMillis());
+    return getSession(request.sessionId())
+        .runStep(
+            request.attemptIndex(),
+            Step.BEGIN,
+            shard -> Outcome.ofSuccess(shard.tryBeginSnapshot(timeout)));
+  }
+
+  private Outcome releaseLock(ReleaseLock request) {
+    return getSession(request.sessionId())
+        .runStep(
+            request.attemptIndex(),
+            Step.RELEASE,
+            shard -> {
+              boolean isKept = shard.releaseLock(request.keepsSnapshot());
+              return new Outcome(isKept, !isKept && shard.isUnderMaintenance());
+            });
   }
 
   private SpoolShard.Result spoolShard(SpoolShard request) {
@@ -156,28 +195,45 @@ public final class DatabaseOperators implements AutoCloseable {
     volatile long lastUseNanos = System.nanoTime();
     volatile boolean isReading;
 
-    /** Even after a {@link BeginSnapshot}, and odd after a {@link ReleaseLock}. */
     @GuardedBy("this")
-    private int lastStepIndex = -1;
+    private int rangeCount;
 
     @GuardedBy("this")
-    private boolean hasSnapshot;
+    private int lastAttemptIndex = -1;
+
+    @GuardedBy("this")
+    private Step lastStep = Step.RELEASE;
+
+    @GuardedBy("this")
+    private Outcome lastOutcome = Outcome.ofSuccess(false);
 
     Session(DatabaseShard shard) {
       this.shard = shard;
     }
 
-    synchronized Outcome runStep(int stepIndex, Predicate<DatabaseShard> step) {
-      if (stepIndex == lastStepIndex + 1) {
-        lastStepIndex = stepIndex;
-        hasSnapshot = false;
-        hasSnapshot = step.test(shard);
+    synchronized int openRanges(int maxRangeCount) {
+      if (rangeCount == 0) {
+        rangeCount = shard.openRanges(maxRangeCount);
       }
-      return new Outcome(stepIndex == lastStepIndex && hasSnapshot);
+      return rangeCount;
+    }
+
+    synchronized Outcome runStep(
+        int attemptIndex, Step step, Function<DatabaseShard, Outcome> action) {
+      if (attemptIndex > lastAttemptIndex
+          || (attemptIndex == lastAttemptIndex && step.compareTo(lastStep) > 0)) {
+        lastAttemptIndex = attemptIndex;
+        lastStep = step;
+        lastOutcome = Outcome.ofSuccess(false);
+        lastOutcome = action.apply(shard);
+      }
+      return attemptIndex == lastAttemptIndex && step == lastStep
+          ? lastOutcome
+          : Outcome.ofSuccess(false);
     }
 
     synchronized void beginRead() {
-      if (isReading || !hasSnapshot || lastStepIndex % 2 == 0) {
+      if (isReading || lastStep != Step.RELEASE || !lastOutcome.hasSucceeded()) {
         throw createLostError();
       }
       isReading = true;

@@ -16,19 +16,30 @@ import org.jspecify.annotations.Nullable;
 public final class DatabaseRequests {
   private DatabaseRequests() {}
 
-  /**
-   * Connects to the shard.
-   *
-   * @param workerShardCount the shards of this snapshot that share the worker's threads
-   */
-  public record OpenShard(
-      String sessionId, DatabaseUrl url, boolean needsLock, int workerShardCount)
+  /** Opens the connections without which the shard has no snapshot. */
+  public record OpenShard(String sessionId, DatabaseUrl url, boolean needsLock)
       implements Request<OpenShard.Result>, CoordinatorOnly {
-    /** Each range becomes one spool. */
-    public record Result(TableLayout layout, int rangeCount) {}
+    /** Has either a layout, or the message of a server without a free connection. */
+    public record Result(@Nullable TableLayout layout, @Nullable String connectionRefusal) {}
   }
 
-  /** See {@link DatabaseShard#tryBeginSnapshot}. Attempts count from 0. */
+  /**
+   * See {@link DatabaseShard#openRanges}.
+   *
+   * @param workerShardCount the shards of this snapshot that share the worker's threads
+   * @param maxConnectionCount the shard's share of its server's connections
+   */
+  public record OpenRanges(String sessionId, int workerShardCount, int maxConnectionCount)
+      implements Request<OpenRanges.Result>, CoordinatorOnly {
+    /** Each range becomes one spool. */
+    public record Result(int rangeCount) {}
+  }
+
+  /** See {@link DatabaseShard#tryPrepareSnapshot}. Attempts count from 0. */
+  public record PrepareSnapshot(String sessionId, int attemptIndex, boolean excludesMaintenance)
+      implements Request<Outcome>, CoordinatorOnly {}
+
+  /** See {@link DatabaseShard#tryBeginSnapshot}. It is omitted if a shard is not prepared. */
   public record BeginSnapshot(String sessionId, int attemptIndex, long lockTimeoutMillis)
       implements Request<Outcome>, CoordinatorOnly {}
 
@@ -36,8 +47,17 @@ public final class DatabaseRequests {
   public record ReleaseLock(String sessionId, int attemptIndex, boolean keepsSnapshot)
       implements Request<Outcome>, CoordinatorOnly {}
 
-  /** Whether the shard has the snapshot of the attempt. */
-  public record Outcome(boolean hasSnapshot) {}
+  /**
+   * The result of a step of an attempt.
+   *
+   * @param isUnderMaintenance only after a {@link ReleaseLock} that has kept no snapshot; see
+   *     {@link DatabaseShard#isUnderMaintenance}
+   */
+  public record Outcome(boolean hasSucceeded, boolean isUnderMaintenance) {
+    static Outcome ofSuccess(boolean hasSucceeded) {
+      return new Outcome(hasSucceeded, /* isUnderMaintenance= */ false);
+    }
+  }
 
   /** Stores the ranges as the spools {@code spoolIds}, and ends the session. */
   public record SpoolShard(String sessionId, List<String> columnNames, List<String> spoolIds)

@@ -8,16 +8,24 @@ import dev.keymine.storage.spi.DatabaseUrl;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.storage.spool.SpoolWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Compares the tables of a snapshot's database shards, and combines them into its schema. */
 record DatabaseSchemas(List<DatabaseUrl> urls, List<TableLayout> layouts) {
+  private static final String KEYLESS_REASON =
+      "the server returns no collation weights for one of its values, which is malformed, or so long that max_allowed_packet must be raised";
+
   /** Throws {@code INVALID_INPUT} if two shards are the same table, or have different columns. */
   void checkLayouts() {
     Map<String, Integer> shardIndexesByStorageId = new HashMap<>();
@@ -32,6 +40,29 @@ record DatabaseSchemas(List<DatabaseUrl> urls, List<TableLayout> layouts) {
       checkColumns(0, i);
       checkColumns(i, 0);
     }
+    // A narrow unsigned integer is comparable with a signed and a wide one, and those are not.
+    listColumnNames().stream()
+        .map(this::findWidestIndex)
+        .filter(index -> index > 0)
+        .distinct()
+        .forEach(index -> IntStream.range(0, urls.size()).forEach(i -> checkColumns(index, i)));
+  }
+
+  /** Returns the index of the first shard whose type of the column has the values of all. */
+  private int findWidestIndex(String name) {
+    TableLayout.Column first = layouts.getFirst().getColumn(name);
+    return !first.isUnsignedInteger()
+        ? 0
+        : IntStream.range(0, layouts.size())
+            .filter(i -> layouts.get(i).getColumn(name).type().kind() == DataType.Kind.UINT64)
+            .findFirst()
+            .orElse(0);
+  }
+
+  private List<TableLayout.Column> listColumns() {
+    return listColumnNames().stream()
+        .map(name -> layouts.get(findWidestIndex(name)).getColumn(name))
+        .toList();
   }
 
   private void checkColumns(int expectedIndex, int actualIndex) {
@@ -53,7 +84,7 @@ record DatabaseSchemas(List<DatabaseUrl> urls, List<TableLayout> layouts) {
   }
 
   List<DatabaseSource.ColumnForm> listColumnForms() {
-    return layouts.getFirst().columns().stream()
+    return listColumns().stream()
         .map(column -> new DatabaseSource.ColumnForm(column.type().kind(), column.match()))
         .toList();
   }
@@ -75,23 +106,37 @@ record DatabaseSchemas(List<DatabaseUrl> urls, List<TableLayout> layouts) {
    * A column with a special value is read as text. Its declared type then makes a comparison with
    * that value an error, where text would give another answer than the database.
    */
-  TableSchema createSchema(Set<Integer> specialColumnIndexes) {
+  TableSchema createSchema(List<SpoolWriter.Summary> summaries) {
+    Set<Integer> specialIndexes = new HashSet<>();
+    Set<Integer> keylessIndexes = new HashSet<>();
+    for (SpoolWriter.Summary summary : summaries) {
+      specialIndexes.addAll(summary.specialColumnIndexes());
+      keylessIndexes.addAll(summary.keylessColumnIndexes());
+    }
     List<TableColumn> columns = new ArrayList<>();
     Map<String, String> declaredTypes = new TreeMap<>();
     Map<String, DatabaseType> databaseTypes = new TreeMap<>();
-    for (TableLayout.Column column : layouts.getFirst().columns()) {
-      boolean isSpecial = specialColumnIndexes.contains(columns.size());
+    for (TableLayout.Column column : listColumns()) {
+      if (keylessIndexes.contains(columns.size())) {
+        columns.add(new TableColumn(column.name(), column.type(), KEYLESS_REASON));
+        continue;
+      }
+      boolean isSpecial = specialIndexes.contains(columns.size());
       columns.add(
           new TableColumn(
               column.name(),
               isSpecial ? DataType.TEXT : column.type(),
               column.unsupportedReason()));
       DatabaseType databaseType =
-          isSpecial ? DatabaseType.ofValues(getDeclaration(column.type())) : column.databaseType();
+          isSpecial && column.members() == null
+              ? DatabaseType.ofValues(getDeclaration(column.type()))
+              : column.databaseType();
       if (databaseType != null) {
         databaseTypes.put(column.name(), databaseType);
         String declaredType =
-            column.enumType() != null ? mergeEnumTypes(column) : databaseType.findDeclaration();
+            column.members() != null
+                ? mergeEnumTypes(column, isSpecial)
+                : databaseType.findDeclaration();
         if (declaredType != null) {
           declaredTypes.put(column.name(), declaredType);
         }
@@ -102,12 +147,19 @@ record DatabaseSchemas(List<DatabaseUrl> urls, List<TableLayout> layouts) {
   }
 
   /** Enums whose members differ between the shards have no common order. */
-  private String mergeEnumTypes(TableLayout.Column column) {
-    String enumType = Objects.requireNonNull(column.enumType());
-    return layouts.stream()
-            .allMatch(layout -> enumType.equals(layout.getColumn(column.name()).enumType()))
-        ? enumType
-        : TableSchema.UNKNOWN_ENUM;
+  private String mergeEnumTypes(TableLayout.Column column, boolean hasEmptyValue) {
+    List<String> members = Objects.requireNonNull(column.members());
+    if (members.isEmpty()
+        || !layouts.stream()
+            .allMatch(layout -> members.equals(layout.getColumn(column.name()).members()))) {
+      return TableSchema.UNKNOWN_ENUM;
+    }
+    // MySQL's error value precedes the members.
+    return Stream.concat(
+            hasEmptyValue && !members.contains("") ? Stream.of("") : Stream.empty(),
+            members.stream())
+        .map(member -> '"' + member.replace("\"", "\"\"") + '"')
+        .collect(Collectors.joining(",", "enum:", ""));
   }
 
   private static String getDeclaration(DataType type) {

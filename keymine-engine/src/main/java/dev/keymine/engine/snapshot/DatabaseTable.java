@@ -2,18 +2,13 @@ package dev.keymine.engine.snapshot;
 
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
-import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.snapshot.DatabaseRequests.BeginSnapshot;
-import dev.keymine.engine.snapshot.DatabaseRequests.CloseShard;
-import dev.keymine.engine.snapshot.DatabaseRequests.OpenShard;
-import dev.keymine.engine.snapshot.DatabaseRequests.Outcome;
-import dev.keymine.engine.snapshot.DatabaseRequests.ReleaseLock;
 import dev.keymine.engine.snapshot.DatabaseRequests.SpoolShard;
-import dev.keymine.rpc.Request;
+import dev.keymine.engine.snapshot.DatabaseSessions.Reader;
 import dev.keymine.rpc.Transport;
+import dev.keymine.storage.database.TableLayout;
 import dev.keymine.storage.spi.DatabaseSource;
 import dev.keymine.storage.spi.DatabaseSource.Consistency;
 import dev.keymine.storage.spi.DatabaseUrl;
@@ -30,31 +25,25 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A table whose shards are tables of PostgreSQL or MySQL. Each range of a shard becomes a spool on
  * the worker that has read it, and a shard of the snapshot. The id of the spools is that of the
- * job. journal/database-shards.md explains the locks.
+ * job.
  */
 final class DatabaseTable implements Connector {
-
-  /** Writers run for at least this many times as long as a failed attempt has stopped them. */
-  private static final int MIN_PAUSE_FACTOR = 2;
-
-  private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
 
-  private record Reader(DatabaseUrl url, String workerId, String sessionId) {}
+  private record SpooledShard(Reader reader, TableLayout layout, SpoolShard.Result result) {}
 
   private record Spool(String shardId, ShardLocation location, SpoolWriter.Summary summary) {}
 
@@ -80,12 +69,19 @@ final class DatabaseTable implements Connector {
   public Snapshot createSnapshot(JobTag tag, UnaryOperator<TableSchema> projection) {
     SnapshotFiles.checkShardCount(definition, definition.patterns().size());
     List<Reader> readers = assignReaders(tag.jobId());
+    // The snapshot of a single shard is one point in time.
+    Consistency consistency =
+        readers.size() == 1 ? Consistency.GLOBAL : definition.getConsistency();
+    boolean needsLock = consistency == Consistency.GLOBAL && readers.size() > 1;
+    DatabaseSessions sessions = new DatabaseSessions(calls, readers, needsLock, retryTimeout);
+    List<SpooledShard> shards;
     try {
-      return readShards(tag, readers, projection);
+      shards = spoolShards(tag.jobId(), readers, sessions);
     } catch (RuntimeException e) {
-      closeShards(readers);
+      sessions.closeShards();
       throw e;
     }
+    return buildSnapshot(tag, consistency, shards, projection);
   }
 
   /** The spools are the snapshot, so later changes of the table do not affect it. */
@@ -116,125 +112,98 @@ final class DatabaseTable implements Connector {
     return readers;
   }
 
-  private Snapshot readShards(
-      JobTag tag, List<Reader> readers, UnaryOperator<TableSchema> projection) {
-    // The snapshot of a single shard is one point in time.
-    Consistency consistency =
-        readers.size() == 1 ? Consistency.GLOBAL : definition.getConsistency();
-    boolean needsLock = consistency == Consistency.GLOBAL && readers.size() > 1;
-    Map<String, Integer> shardCounts = new HashMap<>();
-    readers.forEach(reader -> shardCounts.merge(reader.workerId(), 1, Integer::sum));
-    List<OpenShard.Result> opened =
-        callReaders(
-            readers,
-            reader ->
-                new OpenShard(
-                    reader.sessionId(),
-                    reader.url(),
-                    needsLock,
-                    shardCounts.getOrDefault(reader.workerId(), 1)));
+  /** Reads the shards in batches. The first has the first shard, and all with several ranges. */
+  private static List<SpooledShard> spoolShards(
+      String spoolId, List<Reader> readers, DatabaseSessions sessions) {
+    Map<Reader, TableLayout> layouts = new HashMap<>();
+    Map<Reader, SpoolShard> requests = new HashMap<>();
+    Map<Reader, SpooledShard> shards = new HashMap<>();
+    List<Reader> pending = new ArrayList<>(readers);
+    while (!pending.isEmpty()) {
+      Map<Reader, TableLayout> opened = sessions.openBatch(pending);
+      List<Reader> batch = List.copyOf(opened.keySet());
+      layouts.putAll(opened);
+      List<Reader> compared =
+          Stream.concat(Stream.of(readers.getFirst()), batch.stream()).distinct().toList();
+      DatabaseSchemas schemas =
+          new DatabaseSchemas(
+              compared.stream().map(Reader::url).toList(),
+              compared.stream().map(layouts::get).toList());
+      schemas.checkLayouts();
+      if (requests.isEmpty()) {
+        Map<Reader, Integer> rangeCounts = sessions.openRanges(batch);
+        int spoolCount = 0;
+        for (Reader reader : readers) {
+          List<String> spoolIds =
+              IntStream.range(spoolCount, spoolCount + rangeCounts.getOrDefault(reader, 1))
+                  .mapToObj(index -> DatabaseSource.formatSpoolId(spoolId, index))
+                  .toList();
+          spoolCount += spoolIds.size();
+          requests.put(
+              reader, new SpoolShard(reader.sessionId(), schemas.listColumnNames(), spoolIds));
+        }
+      }
+      sessions.beginSnapshots(batch);
+      Iterator<SpoolShard.Result> results =
+          sessions
+              .callReaders(batch, reader -> Objects.requireNonNull(requests.get(reader)))
+              .iterator();
+      opened.forEach(
+          (reader, layout) -> shards.put(reader, new SpooledShard(reader, layout, results.next())));
+      pending.removeIf(opened::containsKey);
+    }
+    return readers.stream().map(shards::get).toList();
+  }
+
+  private Snapshot buildSnapshot(
+      JobTag tag,
+      Consistency consistency,
+      List<SpooledShard> shards,
+      UnaryOperator<TableSchema> projection) {
     DatabaseSchemas schemas =
         new DatabaseSchemas(
-            readers.stream().map(Reader::url).toList(),
-            opened.stream().map(OpenShard.Result::layout).toList());
+            shards.stream().map(shard -> shard.reader().url()).toList(),
+            shards.stream().map(SpooledShard::layout).toList());
+    // Shards of different batches have not been compared yet.
     schemas.checkLayouts();
-    beginSnapshots(readers);
-
-    Map<Reader, SpoolShard> requests = new HashMap<>();
-    int spoolCount = 0;
-    for (int i = 0; i < readers.size(); i++) {
-      List<String> spoolIds =
-          IntStream.range(spoolCount, spoolCount + opened.get(i).rangeCount())
-              .mapToObj(index -> DatabaseSource.formatSpoolId(tag.jobId(), index))
-              .toList();
-      spoolCount += spoolIds.size();
-      requests.put(
-          readers.get(i),
-          new SpoolShard(readers.get(i).sessionId(), schemas.listColumnNames(), spoolIds));
-    }
-    List<SpoolShard.Result> results =
-        callReaders(readers, reader -> Objects.requireNonNull(requests.get(reader)));
     if (definition.equalFiles() != SnapshotDefinition.EqualFiles.DISTINCT) {
       ShardCopies copies = new ShardCopies(consistency);
-      for (int i = 0; i < readers.size(); i++) {
-        copies.addShard(readers.get(i).url(), results.get(i).summaries());
-      }
+      shards.forEach(shard -> copies.addShard(shard.reader().url(), shard.result().summaries()));
     }
-    List<Spool> spools = listSpools(readers, results);
+    List<Spool> spools = listSpools(shards);
     DatabaseSource source =
         new DatabaseSource(
             tag.jobId(),
             consistency,
-            IntStream.range(0, readers.size())
-                .mapToObj(i ->
+            shards.stream()
+                .map(shard ->
                     new DatabaseSource.Position(
-                        readers.get(i).url().toString(),
-                        opened.get(i).layout().tableName(),
-                        results.get(i).logPosition()))
+                        shard.reader().url().toString(),
+                        shard.layout().tableName(),
+                        shard.result().logPosition(),
+                        shard.layout().encoding()))
                 .toList(),
             schemas.findPrimaryKey(),
             schemas.listColumnForms());
     return new SnapshotBuilder(calls, tag, definition)
         .buildSnapshot(
             new SnapshotSource(
-                TableSource.Kind.valueOf(readers.getFirst().url().dialect().name()),
+                TableSource.Kind.valueOf(schemas.urls().getFirst().dialect().name()),
                 null,
                 null,
                 null,
                 List.of(),
                 source),
-            schemas.createSchema(
-                spools.stream()
-                    .flatMap(spool -> spool.summary().specialColumnIndexes().stream())
-                    .collect(Collectors.toSet())),
+            schemas.createSchema(spools.stream().map(Spool::summary).toList()),
             projection,
             (builder, schema) -> scanSpools(builder, schema, spools));
   }
 
-  /**
-   * Each lock is taken before any is released, and each release confirms that its lock has not
-   * expired. So all were held at one instant, at which every table was as its snapshot has it.
-   */
-  private void beginSnapshots(List<Reader> readers) {
-    long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-    for (int i = 0; ; i++) {
-      int attemptIndex = i;
-      long startNanos = System.nanoTime();
-      long timeoutMillis = selectLockTimeoutMillis(i);
-      List<Outcome> begun =
-          callReaders(
-              readers,
-              reader -> new BeginSnapshot(reader.sessionId(), attemptIndex, timeoutMillis));
-      boolean hasAll = begun.stream().allMatch(Outcome::hasSnapshot);
-      List<Outcome> released =
-          callReaders(readers, reader -> new ReleaseLock(reader.sessionId(), attemptIndex, hasAll));
-      int failedIndex = (hasAll ? released : begun).indexOf(new Outcome(false));
-      if (failedIndex < 0) {
-        return;
-      }
-      if (System.nanoTime() - deadlineNanos >= 0) {
-        throw InputErrors.createInvalidInput(
-            readers.get(failedIndex).url(),
-            "the table could not be locked in %d attempts, because of a long or prepared transaction, or constant writes across shards. Retry, or accept one snapshot for each shard with --consistency per-shard"
-                .formatted(i + 1));
-      }
-      double pauseNanos =
-          (System.nanoTime() - startNanos)
-              * (MIN_PAUSE_FACTOR + ThreadLocalRandom.current().nextDouble());
-      Futures.sleep(Duration.ofNanos(Math.min((long) pauseNanos, MAX_PAUSE.toNanos())));
-    }
-  }
-
-  /** Most timeouts are deadlocks, which no wait resolves. A long one outlasts slow writers. */
-  private static long selectLockTimeoutMillis(int attemptIndex) {
-    return attemptIndex % 32 == 15 ? 400 : attemptIndex % 8 == 3 ? 80 : 10;
-  }
-
-  private static List<Spool> listSpools(List<Reader> readers, List<SpoolShard.Result> results) {
+  private static List<Spool> listSpools(List<SpooledShard> shards) {
     List<Spool> spools = new ArrayList<>();
-    for (int i = 0; i < readers.size(); i++) {
-      Reader reader = readers.get(i);
-      SpoolShard.Result result = results.get(i);
+    for (SpooledShard shard : shards) {
+      Reader reader = shard.reader();
+      SpoolShard.Result result = shard.result();
       for (int range = 0; range < result.paths().size(); range++) {
         spools.add(
             new Spool(
@@ -277,23 +246,5 @@ final class DatabaseTable implements Connector {
               scan.rowCount()));
     }
     return shards;
-  }
-
-  /** Calls all at once, since a shard that waits for its turn holds a lock or a transaction. */
-  private <R> List<R> callReaders(
-      List<Reader> readers, Function<Reader, Request<R>> createRequest) {
-    return Futures.mapConcurrently(
-        readers,
-        readers.size(),
-        reader -> calls.call(reader.workerId(), createRequest.apply(reader)));
-  }
-
-  /** Does not wait. A session that misses the request expires. */
-  private void closeShards(List<Reader> readers) {
-    // This thread may be interrupted, and a send may block.
-    readers.forEach(reader ->
-        Thread.startVirtualThread(() -> {
-          var _ = calls.transport.send(reader.workerId(), new CloseShard(reader.sessionId()));
-        }));
   }
 }

@@ -68,7 +68,13 @@ final class WorkerCalls {
     }
   }
 
+  /** No snapshot exists yet, so an unreadable file is bad input, not a shard to wait for. */
   <R> R call(String workerId, Request<R> request) {
+    return call(workerId, request, ErrorCode.INVALID_INPUT);
+  }
+
+  /** {@code unreadableCode} replaces the worker's {@code SHARD_UNAVAILABLE}. */
+  <R> R call(String workerId, Request<R> request, ErrorCode unreadableCode) {
     try {
       return transport.call(workerId, request);
     } catch (KeymineException e) {
@@ -84,9 +90,7 @@ final class WorkerCalls {
         workers.reportFailure(workerId, loss);
         throw loss;
       }
-      // No snapshot exists yet, so an unreadable file is bad input, not a shard to wait for.
-      ErrorCode code =
-          e.getCode() == ErrorCode.SHARD_UNAVAILABLE ? ErrorCode.INVALID_INPUT : e.getCode();
+      ErrorCode code = e.getCode() == ErrorCode.SHARD_UNAVAILABLE ? unreadableCode : e.getCode();
       throw new KeymineException(
           code, (workerCount == 1 ? "" : workerId + ": ") + e.getMessage(), e);
     }

@@ -8,6 +8,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.snapshot.DatabaseOptions;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.common.ComputePool;
+import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.job.JobTag;
@@ -25,6 +26,7 @@ import dev.keymine.testsupport.Conditions;
 import dev.keymine.testsupport.DatabaseServer;
 import dev.keymine.testsupport.DatabaseServer.Product;
 import dev.keymine.testsupport.DatabaseShards;
+import dev.keymine.testsupport.Ports;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -64,7 +66,7 @@ abstract class DatabaseTableContract {
   DatabaseShards shards;
   LocalEngine engine;
   private final Product product = getProduct();
-  private final InMemoryTransport network = new InMemoryTransport();
+  final InMemoryTransport network = new InMemoryTransport();
   private final ComputePool computePool = new ComputePool(2);
   private DatabaseOperators operators;
 
@@ -77,6 +79,12 @@ abstract class DatabaseTableContract {
 
   /** Returns the statements after which that user has the documented privileges. */
   abstract String formatLockGrant(String user, String table);
+
+  /** Returns the statement that limits the connections of that user. */
+  abstract String formatConnectionLimit(String user, int connectionCount);
+
+  /** Ends the sessions that have a snapshot. */
+  abstract void endSessions(DatabaseServer server);
 
   @BeforeAll
   void startServers(@TempDir Path directory) {
@@ -242,6 +250,90 @@ abstract class DatabaseTableContract {
         };
     assertThat(createSnapshot("expiring", transport, Conditions.TIMEOUT).countRows()).isEqualTo(40);
     assertThat(isDelayed).isTrue();
+  }
+
+  @Test
+  void discardsTheSnapshotsOfAllShardsIfOneLockHasExpired() {
+    shards.createTable("retaken", 10, 3);
+    AtomicBoolean isMoved = new AtomicBoolean();
+    // The lock of shard 0 expires, and a row moves to shard 1, whose release is confirmed.
+    Transport transport =
+        new Transport() {
+          @Override
+          public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
+            if (request instanceof DatabaseRequests.ReleaseLock release
+                && release.keepsSnapshot()
+                && release.sessionId().endsWith("/0")
+                && !isMoved.getAndSet(true)) {
+              shards.getServer(0).execute("DELETE FROM retaken WHERE id = 0");
+              shards.getServer(1).execute("INSERT INTO retaken VALUES (0, 0, '')");
+            }
+            return network.send(nodeId, request);
+          }
+        };
+    assertThat(createSnapshot("retaken", transport, Conditions.TIMEOUT).countRows()).isEqualTo(40);
+    assertThat(isMoved).isTrue();
+  }
+
+  @Test
+  void takesNoSnapshotBeforeTheLock() {
+    shards.createTable("late", 10, 3);
+    Transport transport =
+        runBefore(
+            DatabaseRequests.BeginSnapshot.class,
+            () -> shards.execute("INSERT INTO late VALUES (99, 0, '')"));
+    assertThat(createSnapshot("late", transport, Conditions.TIMEOUT).countRows()).isEqualTo(44);
+  }
+
+  @Test
+  void readsOneRangeIfTheUserHasNoFurtherConnection() {
+    shards.createTable("limited", 12_000, 1_000);
+    shards.execute(
+        String.join(
+            ";",
+            formatReader("frugal", "limited"),
+            formatLockGrant("frugal", "limited"),
+            formatConnectionLimit("frugal", product == Product.POSTGRESQL ? 1 : 2)));
+    List<String> urls = shards.servers().stream().map(server -> server.getUrl("frugal")).toList();
+    assertThat(createSnapshot(urls.subList(0, 2), "limited", null).shards()).hasSize(2);
+    assertThat(createSnapshot(shards.listUrls().subList(0, 2), "limited", null).shards())
+        .hasSizeGreaterThan(2);
+  }
+
+  @Test
+  void readsMoreShardsThanConnectionsOnlyWithOneSnapshotForEach() {
+    DatabaseServer server = shards.getServer(0);
+    List<String> urls = new ArrayList<>();
+    for (int i = 0; i < 7; i++) {
+      server.execute("CREATE TABLE part_%1$d AS SELECT %1$d AS id".formatted(i));
+      urls.add(server.getUrl("batched") + "?table=part_" + i);
+    }
+    String tables = product == Product.POSTGRESQL ? "ALL TABLES IN SCHEMA public" : "freight.*";
+    server.execute(formatReader("batched", tables) + ";" + formatLockGrant("batched", tables));
+    server.execute(formatConnectionLimit("batched", 4));
+    Snapshot snapshot = createSnapshot(urls, "part_0", Consistency.PER_SHARD);
+    assertWhole(snapshot, 7);
+    assertThat(snapshot.shards())
+        .map(shard -> shard.id().replaceFirst(".*_", ""))
+        .containsExactly("0", "1", "2", "3", "4", "5", "6");
+    assertThatThrownBy(() -> createSnapshot(urls, "part_0", null))
+        .hasMessageContainingAll("of its 7 shards", "--consistency per-shard");
+  }
+
+  @Test
+  void reportsALostConnectionAsUnavailable() throws IOException {
+    shards.createTable("dropped", 10, 3);
+    DatabaseServer server = shards.getServer(1);
+    Transport transport = runBefore(DatabaseRequests.SpoolShard.class, () -> endSessions(server));
+    assertThatThrownBy(() -> createSnapshot("dropped", transport, Conditions.TIMEOUT))
+        .hasMessageContaining(server.getAddress())
+        .hasMessageNotContaining("Worker")
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    String stopped = server.getUrl().replaceFirst(":\\d+", ":" + Ports.reservePort());
+    assertThatThrownBy(() -> createSnapshot(List.of(stopped), "dropped", null))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    assertThatThrownBy(() -> createSnapshot(List.of(server.getUrl("absent")), "dropped", null))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT);
   }
 
   @SuppressWarnings("unchecked") // The caller replaces a request of the same class.

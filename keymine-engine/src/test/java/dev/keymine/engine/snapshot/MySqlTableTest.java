@@ -35,6 +35,18 @@ class MySqlTableTest extends DatabaseTableContract {
             user, shards.product() == Product.MYSQL ? "REPLICATION CLIENT" : "SLAVE MONITOR");
   }
 
+  @Override
+  String formatConnectionLimit(String user, int connectionCount) {
+    return "ALTER USER %s@localhost WITH MAX_USER_CONNECTIONS %d".formatted(user, connectionCount);
+  }
+
+  @Override
+  void endSessions(DatabaseServer server) {
+    server
+        .queryRows("SELECT trx_mysql_thread_id FROM information_schema.innodb_trx")
+        .forEach(id -> server.execute("KILL " + id));
+  }
+
   @Test
   void readsAReplicaOnlyWithOneSnapshotForEachShard() {
     shards.createTable("replicated", 10, 3);

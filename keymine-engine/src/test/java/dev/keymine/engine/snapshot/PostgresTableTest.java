@@ -1,13 +1,23 @@
 package dev.keymine.engine.snapshot;
 
+import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.DatabaseSource.Consistency;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testsupport.DatabaseServer;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -28,6 +38,119 @@ class PostgresTableTest extends DatabaseTableContract {
   @Override
   String formatLockGrant(String user, String table) {
     return "GRANT UPDATE ON %2$s TO %1$s".formatted(user, table);
+  }
+
+  @Override
+  String formatConnectionLimit(String user, int connectionCount) {
+    return "ALTER USER %s CONNECTION LIMIT %d".formatted(user, connectionCount);
+  }
+
+  @Override
+  void endSessions(DatabaseServer server) {
+    server.execute(
+        "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name = 'keymine'");
+  }
+
+  /** The cost settings make the vacuum last for many minutes. */
+  @Test
+  void locksATableDuringALongAutovacuum() {
+    shards.createTable("vacuumed", 1, 3);
+    DatabaseServer server = shards.getServer(0);
+    server.execute(
+        """
+        ALTER TABLE vacuumed SET (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1);
+        INSERT INTO vacuumed SELECT n, 0, repeat('x', 1000) FROM generate_series(10, 20009) n
+        """);
+    server.execute("ALTER SYSTEM SET autovacuum_naptime = 1");
+    server.execute("SELECT pg_reload_conf()");
+    try {
+      waitUntil(() -> countMaintenanceLocks(server, "vacuumed", "granted") > 0);
+      assertWhole(createSnapshot("vacuumed", null), 20_004);
+    } finally {
+      server.execute("ALTER SYSTEM RESET autovacuum_naptime");
+      server.execute("SELECT pg_reload_conf(); DROP TABLE vacuumed");
+    }
+  }
+
+  @Test
+  void stopsNoWriterWhileItWaitsForMaintenance() throws SQLException {
+    shards.createTable("maintained", 10, 3);
+    DatabaseServer server = shards.getServer(0);
+    // The request then waits for its longest time.
+    server.execute("ALTER USER postgres SET deadlock_timeout = '1min'");
+    try (Connection connection = server.connect();
+        Statement maintenance = connection.createStatement()) {
+      maintenance.execute("BEGIN; LOCK TABLE maintained IN SHARE UPDATE EXCLUSIVE MODE");
+      assertThatThrownBy(() -> createSnapshot("maintained", network, Duration.ZERO))
+          .hasMessageContainingAll(server.getAddress(), "VACUUM", "--consistency per-shard");
+
+      CompletableFuture<Snapshot> snapshot =
+          CompletableFuture.supplyAsync(
+              () -> createSnapshot("maintained", null), Thread::startVirtualThread);
+      waitUntil(() -> countMaintenanceLocks(server, "maintained", "NOT granted") > 0);
+      shards.execute("BEGIN; LOCK TABLE maintained IN ROW EXCLUSIVE MODE NOWAIT; COMMIT");
+      maintenance.execute("COMMIT");
+      assertWhole(snapshot.join(), 40);
+    } finally {
+      server.execute("ALTER USER postgres RESET deadlock_timeout");
+    }
+  }
+
+  /** In each attempt, a move has written to shard 0, and reaches shard 1 only after the lock. */
+  @Test
+  @ExpectedFailure(bug = "R36", message = "constant writes across shards")
+  void takesASnapshotWhileATransactionAcrossShardsIsAlwaysInProgress() throws SQLException {
+    shards.createTable("busy", 10, 3);
+    try (Connection connection = shards.getServer(0).connect();
+        Statement writer = connection.createStatement()) {
+      Transport transport =
+          new Transport() {
+            @Override
+            public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
+              if (request instanceof DatabaseRequests.PrepareSnapshot prepare
+                  && prepare.sessionId().endsWith("/0")) {
+                assertThatNoException()
+                    .isThrownBy(() -> writer.execute("COMMIT; BEGIN; UPDATE busy SET zone = 1"));
+              }
+              return network.send(nodeId, request);
+            }
+          };
+      assertThat(createSnapshot("busy", transport, Duration.ofMillis(500)).countRows())
+          .isEqualTo(40);
+    }
+  }
+
+  private static long countMaintenanceLocks(DatabaseServer server, String table, String condition) {
+    return server.queryNumber(
+        "SELECT count(*) FROM pg_locks WHERE relation = '%s'::regclass AND mode = 'ShareUpdateExclusiveLock' AND %s"
+            .formatted(table, condition));
+  }
+
+  /** The proxy lets an older server stand for version 17, whose infinity has these fields. */
+  @Test
+  void disablesTheTransactionTimeoutAndReadsAnInfiniteIntervalFromVersion17() throws IOException {
+    DatabaseServer server = shards.getServer(0);
+    String infinity =
+        server.queryNumber("SHOW server_version_num") >= 170_000
+            ? "'infinity'"
+            : "'2147483647 months 2147483647 days 9223372036854775807 us'";
+    server.execute(
+        "CREATE TABLE policies AS SELECT interval %s AS retention FROM generate_series(1, 2)"
+            .formatted(infinity));
+    AtomicBoolean isDisabled = new AtomicBoolean();
+    UnaryOperator<String> filter =
+        text -> {
+          isDisabled.compareAndSet(false, text.contains("SET transaction_timeout = 0"));
+          return text.replaceFirst("server_version\0\\d\\d", "server_version\0" + "17")
+              .replace("SET transaction_timeout", "SET keymine.txn_timeout");
+        };
+    try (StatementProxy proxy = new StatementProxy(server.getUrl(), filter)) {
+      Snapshot snapshot = createSnapshot(List.of(proxy.getUrl()), "policies", null);
+      assertThat(engine.explain(snapshot, List.of("retention"), null, false).witness())
+          .map(row -> row.values().get("retention"))
+          .containsExactly("infinity", "infinity");
+    }
+    assertThat(isDisabled).isTrue();
   }
 
   @Test

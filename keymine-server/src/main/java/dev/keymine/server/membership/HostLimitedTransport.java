@@ -35,7 +35,8 @@ public final class HostLimitedTransport implements Transport {
   @Override
   public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
     // A database shard that waited for a permit would keep its lock or its transaction meanwhile.
-    if (request instanceof DatabaseRequests.BeginSnapshot
+    if (request instanceof DatabaseRequests.PrepareSnapshot
+        || request instanceof DatabaseRequests.BeginSnapshot
         || request instanceof DatabaseRequests.ReleaseLock
         || request instanceof DatabaseRequests.SpoolShard) {
       return transport.send(nodeId, request);

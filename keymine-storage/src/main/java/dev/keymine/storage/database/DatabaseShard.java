@@ -23,15 +23,15 @@ import java.util.Properties;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections to one shard: one that locks the table, and readers that share a snapshot. The
- * order of calls is {@link #tryBeginSnapshot} and {@link #releaseLock} until the snapshot is kept,
- * and then {@link #readRanges}. Only {@link #close} may overlap with another call.
+ * The connections to one shard: readers that share a snapshot. The order of calls is {@link
+ * #openRanges}, then {@link #tryPrepareSnapshot}, {@link #tryBeginSnapshot} and {@link
+ * #releaseLock} until the snapshot is kept, and then {@link #readRanges}. Only {@link #close} may
+ * overlap with another call.
  */
 public abstract class DatabaseShard implements AutoCloseable {
   /** The server ends a session that has held the table lock this long without a statement. */
@@ -44,7 +44,7 @@ public abstract class DatabaseShard implements AutoCloseable {
 
   static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(20);
+  static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(20);
 
   /** Counting the rows sends nothing until it ends. */
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(30);
@@ -52,19 +52,15 @@ public abstract class DatabaseShard implements AutoCloseable {
   /** A smaller range does not repay its connection. */
   private static final long MIN_RANGE_BYTES = 8 << 20;
 
-  /** The drivers have no error code for a missing or unverified TLS. */
-  private static final Pattern TLS_FAILURE =
-      Pattern.compile("(?i)\\bssl\\b(?! (encryption|on|off))|certificat|hostnameverifier");
-
   final DatabaseUrl url;
   final Properties properties;
   final List<Connection> readers = new ArrayList<>();
   private final Queue<Connection> connections = new ConcurrentLinkedQueue<>();
-  private @Nullable Connection lockConnection;
   private @Nullable TableLayout layout;
-  private @Nullable String logPosition;
-  private boolean needsLock;
+  @Nullable String logPosition;
+  boolean needsLock;
   private boolean hasLock;
+  private boolean hasTransaction;
 
   /** Stores one range of the shard. */
   public interface SpoolTarget {
@@ -90,12 +86,12 @@ public abstract class DatabaseShard implements AutoCloseable {
   }
 
   /**
-   * Connects, and reads the table's definition. A failure of the server is {@code INVALID_INPUT}.
+   * Opens the connections that a snapshot needs, and reads the table's definition. {@link
+   * DatabaseFailures} has the codes of this and all later failures.
    *
    * @param needsLock whether the snapshot is taken under a table lock
    */
-  public static DatabaseShard open(
-      DatabaseUrl url, DatabaseAccess access, boolean needsLock, int maxRangeCount) {
+  public static DatabaseShard open(DatabaseUrl url, DatabaseAccess access, boolean needsLock) {
     Properties properties = access.loadProperties(url);
     DatabaseShard shard =
         switch (url.dialect()) {
@@ -103,7 +99,7 @@ public abstract class DatabaseShard implements AutoCloseable {
           case MYSQL -> new MySqlShard(url, properties);
         };
     try {
-      shard.layout = shard.runOperation(() -> shard.openReaders(needsLock, maxRangeCount));
+      shard.layout = shard.runOperation(() -> shard.openTable(needsLock));
       return shard;
     } catch (RuntimeException e) {
       shard.close();
@@ -111,7 +107,7 @@ public abstract class DatabaseShard implements AutoCloseable {
     }
   }
 
-  private TableLayout openReaders(boolean locksTable, int maxRangeCount) throws SQLException {
+  private TableLayout openTable(boolean locksTable) throws SQLException {
     needsLock = locksTable;
     readers.add(openConnection());
     TableLayout described = describeTable(readers.getFirst());
@@ -120,25 +116,26 @@ public abstract class DatabaseShard implements AutoCloseable {
     }
     InputErrors.checkColumnCount(url, described.columns().size());
     if (needsLock) {
-      checkLockable(readers.getFirst());
-    }
-    long rangeCount =
-        Math.ceilDiv(measureDivisibleBytes(readers.getFirst(), needsLock), MIN_RANGE_BYTES);
-    while (readers.size() < Math.min(rangeCount, maxRangeCount)) {
-      readers.add(openConnection());
-    }
-    if (needsLock) {
-      lockConnection = openConnection();
+      prepareLocking(readers.getFirst());
     }
     return described;
   }
 
-  public TableLayout getLayout() {
-    return Objects.requireNonNull(layout);
+  /** Adds readers for as long as the server accepts them, and returns the number of ranges. */
+  public int openRanges(int maxRangeCount) {
+    long rangeCount =
+        Math.ceilDiv(
+            runOperation(() -> measureDivisibleBytes(readers.getFirst())), MIN_RANGE_BYTES);
+    Connection reader;
+    while (readers.size() < Math.min(rangeCount, maxRangeCount)
+        && (reader = findConnection()) != null) {
+      readers.add(reader);
+    }
+    return readers.size();
   }
 
-  public int getRangeCount() {
-    return readers.size();
+  public TableLayout getLayout() {
+    return Objects.requireNonNull(layout);
   }
 
   /** Returns the position of the server's log at the snapshot, if the server shows it. */
@@ -147,22 +144,28 @@ public abstract class DatabaseShard implements AutoCloseable {
   }
 
   /**
+   * Discards the snapshot of an earlier attempt, and does what stops no writer. Returns false if a
+   * lock or a connection is not granted.
+   *
+   * @param excludesMaintenance whether to wait until the server has cancelled an autovacuum, and to
+   *     keep another from starting until {@link #releaseLock}
+   */
+  public boolean tryPrepareSnapshot(boolean excludesMaintenance) {
+    return runOperation(() -> {
+      rollBackReaders();
+      hasTransaction = true;
+      return tryPrepareReaders(excludesMaintenance);
+    });
+  }
+
+  /**
    * Locks the table against writers, if that is needed, and begins the snapshot. Returns false, and
-   * holds nothing, if a lock is not granted within {@code lockTimeout}.
+   * stops no writer, if a lock is not granted within {@code lockTimeout}.
    */
   public boolean tryBeginSnapshot(Duration lockTimeout) {
-    return runOperation(() -> {
-      if (needsLock && lockConnection == null) {
-        lockConnection = openConnection();
-      }
-      if (!tryLockTable(lockConnection, lockTimeout)) {
-        rollBackReaders();
-        return false;
-      }
-      hasLock = needsLock;
-      logPosition = beginSnapshot();
-      return true;
-    });
+    boolean isBegun = runOperation(() -> tryLockAndBegin(lockTimeout));
+    hasLock = isBegun && needsLock;
+    return isBegun;
   }
 
   /**
@@ -182,22 +185,20 @@ public abstract class DatabaseShard implements AutoCloseable {
     });
   }
 
-  /** Returns false, and discards the connection, if the server does not confirm the release. */
-  boolean tryUnlockTable() {
-    Connection connection = Objects.requireNonNull(lockConnection);
-    try {
-      unlockTable(connection);
-      return true;
-    } catch (SQLException expired) {
-      abortConnection(connection);
-      lockConnection = null;
-      return false;
-    }
+  /**
+   * Returns whether another session maintains the table under a lock that blocks the table lock,
+   * and no writer. Call it between attempts.
+   */
+  public boolean isUnderMaintenance() {
+    return needsLock && runOperation(() -> hasMaintenanceLock(readers.getFirst()));
   }
 
   private void rollBackReaders() throws SQLException {
-    for (Connection reader : readers) {
-      execute(reader, "ROLLBACK");
+    if (hasTransaction) {
+      for (Connection reader : readers) {
+        execute(reader, "ROLLBACK");
+      }
+      hasTransaction = false;
     }
   }
 
@@ -207,9 +208,6 @@ public abstract class DatabaseShard implements AutoCloseable {
    */
   public List<SpoolWriter.Summary> readRanges(
       List<String> columnNames, SpoolTarget target, SpoolMemory memory) {
-    if (lockConnection != null) {
-      closeConnection(lockConnection);
-    }
     List<String> conditions =
         runOperation(() -> {
           if (!describeTable(readers.getFirst()).equals(layout)) {
@@ -291,24 +289,21 @@ public abstract class DatabaseShard implements AutoCloseable {
   abstract TableLayout describeTable(Connection connection) throws SQLException;
 
   /** Throws {@link #createLockRefusal} if the server will not grant the table lock. */
-  abstract void checkLockable(Connection connection) throws SQLException;
+  abstract void prepareLocking(Connection connection) throws SQLException;
 
   /** Estimates the size of the table, or returns 0 if it must be read as one range. */
-  abstract long measureDivisibleBytes(Connection connection, boolean locksTable)
-      throws SQLException;
+  abstract long measureDivisibleBytes(Connection connection) throws SQLException;
 
-  /**
-   * Takes the locks of a snapshot, which may begin it, and returns false after a timeout.
-   *
-   * @param locker null if writers need not be excluded. It holds no lock after a timeout.
-   */
-  abstract boolean tryLockTable(@Nullable Connection locker, Duration timeout) throws SQLException;
+  /** See {@link #tryPrepareSnapshot}. It must not take the snapshot. */
+  abstract boolean tryPrepareReaders(boolean excludesMaintenance) throws SQLException;
 
-  /** Does all that needs the lock, and returns the position of the log, if the server shows it. */
-  abstract @Nullable String beginSnapshot() throws SQLException;
+  /** See {@link #tryBeginSnapshot}. Sets {@link #logPosition}. */
+  abstract boolean tryLockAndBegin(Duration timeout) throws SQLException;
 
-  /** Throws if the lock has expired. */
-  abstract void unlockTable(Connection locker) throws SQLException;
+  /** Returns false, and discards the connection, if the server does not confirm the release. */
+  abstract boolean tryUnlockTable() throws SQLException;
+
+  abstract boolean hasMaintenanceLock(Connection connection) throws SQLException;
 
   /** Gives the snapshot to each reader that lacks it. */
   abstract void shareSnapshot() throws SQLException;
@@ -384,19 +379,25 @@ public abstract class DatabaseShard implements AutoCloseable {
     try {
       connection = connect();
     } catch (SQLException e) {
-      KeymineException failure = translateFailure(e);
-      throw TLS_FAILURE.matcher(String.valueOf(e.getMessage())).find()
-          ? new KeymineException(
-              ErrorCode.INVALID_INPUT,
-              String.valueOf(failure.getMessage()).replaceFirst("\\.?$", ". ")
-                  + DatabaseAccess.formatTlsAdvice(url),
-              e)
-          : failure;
+      Futures.throwIfInterrupted();
+      throw DatabaseFailures.translateLoginFailure(url, e);
     }
     connections.add(connection);
     connection.setNetworkTimeout(Runnable::run, (int) STATEMENT_TIMEOUT.toMillis());
     configureSession(connection);
     return connection;
+  }
+
+  /** Returns null if the server has no free connection for the user. */
+  @Nullable Connection findConnection() {
+    try {
+      return runOperation(this::openConnection);
+    } catch (KeymineException e) {
+      if (DatabaseFailures.isConnectionLimit(e)) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   abstract void configureSession(Connection connection) throws SQLException;
@@ -411,7 +412,7 @@ public abstract class DatabaseShard implements AutoCloseable {
     }
   }
 
-  private void abortConnection(Connection connection) {
+  void abortConnection(Connection connection) {
     connections.remove(connection);
     try {
       connection.abort(Runnable::run);
@@ -437,7 +438,6 @@ public abstract class DatabaseShard implements AutoCloseable {
 
   KeymineException translateFailure(SQLException failure) {
     Futures.throwIfInterrupted();
-    String message = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
-    return new KeymineException(ErrorCode.INVALID_INPUT, url + ": " + message, failure);
+    return DatabaseFailures.translateFailure(url, failure);
   }
 }

@@ -249,11 +249,12 @@ record MySqlColumn(
         writer.addBytes(index, digits.getBytes(StandardCharsets.US_ASCII), 0, digits.length());
       }
     }
+    if (row.length == 0 && column.members() != null) {
+      // A mode that is not strict stores an invalid member as the empty text.
+      writer.markSpecial(index);
+    }
     if (collation != null && !collation.copyKey(row, index, writer)) {
-      throw new SQLException(
-          "column '"
-              + column.name()
-              + "' has a value that is malformed, or whose collation weights exceed max_allowed_packet");
+      writer.omitEqualityKey(index);
     }
   }
 

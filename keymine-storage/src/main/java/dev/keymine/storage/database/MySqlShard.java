@@ -35,8 +35,6 @@ final class MySqlShard extends DatabaseShard {
   private static final int PARSE_ERROR = 1064;
   private static final Set<Integer> ACCESS_DENIED = Set.of(1044, 1142, 1227);
 
-  private static final Set<Integer> USER_CONNECTION_LIMITS = Set.of(1203, 1226);
-
   /** The errors of MariaDB and of MySQL. */
   private static final Set<Integer> STATEMENT_TIMEOUTS = Set.of(1969, 3024);
 
@@ -64,6 +62,7 @@ final class MySqlShard extends DatabaseShard {
 
   private final List<String> names;
   private boolean isMariaDb;
+  private @Nullable Connection lockConnection;
   private List<MySqlColumn> columns = List.of();
 
   /** The first column of the primary key, quoted, if it is an integer. */
@@ -125,7 +124,7 @@ final class MySqlShard extends DatabaseShard {
                 IDLE_EXPIRY.toSeconds(),
                 CONNECT_TIMEOUT.toSeconds(),
                 isMariaDb
-                    ? "max_statement_time = 0, query_cache_type = OFF"
+                    ? "max_statement_time = 0, idle_transaction_timeout = 0, idle_readonly_transaction_timeout = 0, query_cache_type = OFF"
                     : "max_execution_time = 0, information_schema_stats_expiry = 0",
                 sqlMode));
   }
@@ -159,6 +158,7 @@ final class MySqlShard extends DatabaseShard {
     TableLayout layout =
         new TableLayout(
             tableName,
+            null,
             described,
             primaryKey,
             queryTable(connection, "CONCAT(table_schema, '/', table_name)").stream()
@@ -220,7 +220,7 @@ final class MySqlShard extends DatabaseShard {
 
   /** A lock on a replica stops its replay at a point that its source has long passed. */
   @Override
-  void checkLockable(Connection connection) throws SQLException {
+  void prepareLocking(Connection connection) throws SQLException {
     List<String> settings =
         showRows(
             connection,
@@ -243,6 +243,7 @@ final class MySqlShard extends DatabaseShard {
       checkPrivilege(e, isMariaDb ? "SLAVE MONITOR" : "REPLICATION CLIENT");
       throw e;
     }
+    lockConnection = openConnection();
   }
 
   private void checkPrivilege(SQLException failure, String privilege) {
@@ -252,10 +253,33 @@ final class MySqlShard extends DatabaseShard {
   }
 
   @Override
-  long measureDivisibleBytes(Connection connection, boolean locksTable) throws SQLException {
-    return locksTable && rangeColumn != null
+  long measureDivisibleBytes(Connection connection) throws SQLException {
+    return needsLock && rangeColumn != null
         ? Long.parseLong(queryTable(connection, "COALESCE(data_length, 0)").getFirst())
         : 0;
+  }
+
+  /** The server may still count the session that an earlier attempt has discarded. */
+  @Override
+  boolean tryPrepareReaders(boolean excludesMaintenance) {
+    if (needsLock && lockConnection == null) {
+      lockConnection = findConnection();
+    }
+    return !needsLock || lockConnection != null;
+  }
+
+  @Override
+  boolean hasMaintenanceLock(Connection connection) {
+    return false;
+  }
+
+  @Override
+  boolean tryLockAndBegin(Duration timeout) throws SQLException {
+    if (!tryLockTable(needsLock ? Objects.requireNonNull(lockConnection) : null, timeout)) {
+      return false;
+    }
+    logPosition = readLogPosition();
+    return true;
   }
 
   /**
@@ -263,10 +287,9 @@ final class MySqlShard extends DatabaseShard {
    * CONSISTENT SNAPSHOT} releases the metadata locks of its session. So another session holds one
    * from before the snapshot until each reader has its own.
    */
-  @Override
-  boolean tryLockTable(@Nullable Connection locker, Duration timeout) throws SQLException {
+  private boolean tryLockTable(@Nullable Connection locker, Duration timeout) throws SQLException {
     if (locker == null) {
-      Connection definitionLocker = openSpareConnection();
+      Connection definitionLocker = findConnection();
       if (definitionLocker == null) {
         return tryBeginByReading(readers.getFirst(), timeout);
       }
@@ -281,20 +304,6 @@ final class MySqlShard extends DatabaseShard {
     // A late KILL may hit the next statement, upon which the connection is replaced.
     var _ = tryUnlockTable();
     return false;
-  }
-
-  /** Returns null if the only reader has used up the user's connections. */
-  private @Nullable Connection openSpareConnection() throws SQLException {
-    try {
-      return openConnection();
-    } catch (KeymineException e) {
-      if (readers.size() == 1
-          && e.getCause() instanceof SQLException cause
-          && USER_CONNECTION_LIMITS.contains(cause.getErrorCode())) {
-        return null;
-      }
-      throw e;
-    }
   }
 
   /** The first read takes the snapshot under the metadata lock. It may skip many dead rows. */
@@ -379,8 +388,7 @@ final class MySqlShard extends DatabaseShard {
     }
   }
 
-  @Override
-  @Nullable String beginSnapshot() throws SQLException {
+  private @Nullable String readLogPosition() throws SQLException {
     if (!isMariaDb) {
       return findBinaryLogPosition("SHOW BINARY LOG STATUS");
     }
@@ -412,14 +420,28 @@ final class MySqlShard extends DatabaseShard {
 
   /** The driver never reconnects, so a reply shows that the session has kept its lock. */
   @Override
-  void unlockTable(Connection locker) throws SQLException {
-    execute(locker, "ROLLBACK");
-    execute(locker, "UNLOCK TABLES");
-    execute(locker, "SET SESSION wait_timeout = " + IDLE_EXPIRY.toSeconds());
+  boolean tryUnlockTable() {
+    Connection locker = Objects.requireNonNull(lockConnection);
+    try {
+      execute(locker, "ROLLBACK");
+      execute(locker, "UNLOCK TABLES");
+      execute(locker, "SET SESSION wait_timeout = " + IDLE_EXPIRY.toSeconds());
+      return true;
+    } catch (SQLException expired) {
+      abortConnection(locker);
+      lockConnection = null;
+      return false;
+    }
   }
 
+  /** Each reader has its snapshot already, so only the lock's connection remains to be closed. */
   @Override
-  void shareSnapshot() {}
+  void shareSnapshot() {
+    if (lockConnection != null) {
+      closeConnection(lockConnection);
+      lockConnection = null;
+    }
+  }
 
   @Override
   List<String> divideTable(Connection connection, int rangeCount) throws SQLException {

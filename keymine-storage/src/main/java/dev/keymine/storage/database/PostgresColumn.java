@@ -17,19 +17,23 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a PostgreSQL column is selected, and converted from the binary form of COPY. Two values get
  * the same representation exactly if GROUP BY has them in one group.
  *
  * @param expressions of the select list; two for {@link Encoding#KEYED_TEXT}
+ * @param charset null unless the expressions give text in the server's encoding
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each row wraps a whole array.
-record PostgresColumn(Column column, String expressions, Encoding encoding) {
+record PostgresColumn(
+    Column column, List<String> expressions, Encoding encoding, @Nullable PostgresCharset charset) {
 
   private static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
 
@@ -63,7 +67,6 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
           ELSE '' END AS family,
         (SELECT collname FROM pg_collation WHERE oid = collation_oid AND NOT collisdeterministic) AS inexact_collation,
         ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = type_oid ORDER BY enumsortorder) AS members,
-        current_setting('server_encoding') AS encoding,
         lower('ABCDEFGHIJKLMNOPQRSTUVWXYZ' COLLATE "default") = 'abcdefghijklmnopqrstuvwxyz' AS folds_ascii,
         (SELECT coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale', datctype::text)
           FROM pg_database d WHERE datname = current_database()) AS locale
@@ -79,18 +82,40 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
     DATE,
     TIMESTAMP,
     INTERVAL,
+    /** Its least and greatest fields stand for the infinities. */
+    UNBOUNDED_INTERVAL,
     BYTES,
     /** The text, and then its equality key. */
     KEYED_TEXT
   }
 
-  static List<PostgresColumn> readColumns(Connection connection, long tableOid)
-      throws SQLException {
+  static List<PostgresColumn> readColumns(
+      Connection connection, long tableOid, String serverEncoding) throws SQLException {
+    PostgresCharset charset = PostgresCharset.findCharset(serverEncoding);
+    Encoding intervalEncoding =
+        connection.getMetaData().getDatabaseMajorVersion() >= PostgresShard.VERSION_17
+            ? Encoding.UNBOUNDED_INTERVAL
+            : Encoding.INTERVAL;
     return DatabaseShard.queryRows(
-        connection, COLUMNS_QUERY, PostgresColumn::describeColumn, tableOid);
+        connection,
+        COLUMNS_QUERY,
+        row -> describeColumn(row, serverEncoding, intervalEncoding).withCharset(charset),
+        tableOid);
   }
 
-  private static PostgresColumn describeColumn(ResultSet row) throws SQLException {
+  /** A conversion to {@code SQL_ASCII} returns the stored bytes. */
+  private PostgresColumn withCharset(@Nullable PostgresCharset newCharset) {
+    return newCharset == null || !column.type().equals(DataType.TEXT)
+        ? this
+        : new PostgresColumn(
+            column,
+            expressions.stream().map(text -> "convert_to(" + text + ", 'SQL_ASCII')").toList(),
+            encoding,
+            newCharset);
+  }
+
+  private static PostgresColumn describeColumn(
+      ResultSet row, String serverEncoding, Encoding intervalEncoding) throws SQLException {
     String name = row.getString("name");
     String sqlType = row.getString("sql_type");
     Column text = Column.ofName(name, sqlType);
@@ -101,9 +126,8 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
               name, sqlType, "nondeterministic collation " + row.getString("inexact_collation")));
     }
     if (Set.of("text", "varchar", "name", "bpchar", "citext", "enum").contains(family)
-        && !EXACT_ENCODINGS.matcher(row.getString("encoding")).matches()) {
-      return selectAsText(
-          Column.ofUnsupported(name, sqlType, "encoding " + row.getString("encoding")));
+        && !EXACT_ENCODINGS.matcher(serverEncoding).matches()) {
+      return selectAsText(Column.ofUnsupported(name, sqlType, "encoding " + serverEncoding));
     }
     return switch (family) {
       case "bool" -> select(text, DataType.of(Kind.BOOLEAN), "%s", Encoding.INTEGER);
@@ -120,7 +144,7 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
       case "timestamptz" ->
           select(text, DataType.ofMicroseconds(Kind.TIMESTAMP_UTC), "%s", Encoding.TIMESTAMP);
       case "interval" ->
-          select(text, DataType.ofMicroseconds(Kind.DURATION), "%s", Encoding.INTERVAL);
+          select(text, DataType.ofMicroseconds(Kind.DURATION), "%s", intervalEncoding);
       case "uuid" -> select(text, DataType.of(Kind.UUID), "%s", Encoding.BYTES);
       case "bytea" ->
           select(text.withFamily(Family.BYTEA), DataType.of(Kind.BINARY), "%s", Encoding.BYTES);
@@ -147,7 +171,7 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
                           row.getBoolean("folds_ascii"),
                           /* trimsKeys= */ false))),
               DataType.TEXT,
-              "%1$s::text, lower(%1$s::text COLLATE \"default\")",
+              "%s::text;lower(%s::text COLLATE \"default\")",
               Encoding.KEYED_TEXT);
       default -> selectAsText(Column.ofUnsupported(name, sqlType, "type " + sqlType));
     };
@@ -175,12 +199,16 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
     return select(column, DataType.TEXT, "%s::text", Encoding.BYTES);
   }
 
+  /** {@code templates} has a semicolon between two expressions. */
   private static PostgresColumn select(
-      Column column, DataType type, String template, Encoding encoding) {
+      Column column, DataType type, String templates, Encoding encoding) {
     return new PostgresColumn(
         column.withType(type),
-        String.format(template, PostgresShard.quoteIdentifier(column.name())),
-        encoding);
+        Arrays.stream(templates.split(";", -1))
+            .map(template -> String.format(template, PostgresShard.quoteIdentifier(column.name())))
+            .toList(),
+        encoding,
+        null);
   }
 
   /** Moves the next value of {@code row} to the column {@code index} of {@code writer}. */
@@ -194,7 +222,8 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
       convertValue(row, start, length, index, writer);
     }
     if (encoding == Encoding.KEYED_TEXT && (length = row.getInt()) >= 0) {
-      writer.addEqualityKey(index, row.array(), row.position(), length);
+      ByteBuffer key = decodeBytes(row, row.position(), length);
+      writer.addEqualityKey(index, key.array(), key.position(), key.remaining());
       row.position(row.position() + length);
     }
   }
@@ -230,9 +259,18 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
         }
       }
       case TIMESTAMP -> convertTimestamp(BigEndian.getLong(row.array(), start), index, writer);
-      case INTERVAL -> convertInterval(row, start, index, writer);
-      case BYTES, KEYED_TEXT -> writer.addBytes(index, row.array(), start, length);
+      case INTERVAL, UNBOUNDED_INTERVAL -> convertInterval(row, start, index, writer);
+      case BYTES, KEYED_TEXT -> {
+        ByteBuffer value = decodeBytes(row, start, length);
+        writer.addBytes(index, value.array(), value.position(), value.remaining());
+      }
     }
+  }
+
+  private ByteBuffer decodeBytes(ByteBuffer row, int start, int length) {
+    return charset == null
+        ? ByteBuffer.wrap(row.array(), start, length)
+        : charset.convertText(row.array(), start, length);
   }
 
   /** The digits have the base 10,000, and the weight is the exponent of the first. */
@@ -270,12 +308,21 @@ record PostgresColumn(Column column, String expressions, Encoding encoding) {
   }
 
   /** Intervals are compared with months of 30 days, and days of 24 hours. */
-  private static void convertInterval(ByteBuffer row, int start, int index, SpoolWriter writer) {
+  private void convertInterval(ByteBuffer row, int start, int index, SpoolWriter writer) {
+    long time = BigEndian.getLong(row.array(), start);
+    int days = row.getInt(start + Long.BYTES);
     int months = row.getInt(start + Long.BYTES + Integer.BYTES);
+    if (encoding == Encoding.UNBOUNDED_INTERVAL
+        && days == months
+        && ((time == Long.MAX_VALUE && days == Integer.MAX_VALUE)
+            || (time == Long.MIN_VALUE && days == Integer.MIN_VALUE))) {
+      writer.addSpecialValue(index, formatInfinity(time));
+      return;
+    }
     BigInteger microseconds =
-        BigInteger.valueOf((long) months * DAYS_PER_MONTH + row.getInt(start + Long.BYTES))
+        BigInteger.valueOf((long) months * DAYS_PER_MONTH + days)
             .multiply(BigInteger.valueOf(MICROSECONDS_PER_DAY))
-            .add(BigInteger.valueOf(BigEndian.getLong(row.array(), start)));
+            .add(BigInteger.valueOf(time));
     if (microseconds.bitLength() < Long.SIZE) {
       writer.addLong(index, microseconds.longValue());
     } else {

@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
@@ -18,17 +20,38 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /**
  * A shard in PostgreSQL. {@code SHARE} conflicts with the lock of every writer, which a prepared
- * transaction keeps. The first reader exports its snapshot, and ranges are runs of pages.
+ * transaction keeps. The first reader holds that lock in a subtransaction, and then exports its
+ * snapshot. Ranges are runs of pages.
  */
 final class PostgresShard extends DatabaseShard {
   /** The first release that scans a range of pages without the others. */
   private static final int MIN_MAJOR_VERSION = 14;
+
+  /** It has {@code transaction_timeout}, the privilege MAINTAIN and infinite intervals. */
+  static final int VERSION_17 = 17;
+
+  /** No writer waits behind a request for {@code ACCESS SHARE}. */
+  private static final Duration ACCESS_LOCK_TIMEOUT = Duration.ofSeconds(1);
+
+  /** How long a cancelled autovacuum may take to release its lock. */
+  private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(2);
+
+  /** For a lock that stops no writer, on all partitions together. */
+  private static final Duration PREPARATION_TIMEOUT = STATEMENT_TIMEOUT.minusSeconds(5);
+
+  private static final String LOG_POSITION_QUERY =
+      "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END";
+
+  private static final String MAINTENANCE_QUERY =
+      """
+      SELECT 1 FROM pg_locks WHERE mode = 'ShareUpdateExclusiveLock' AND granted AND relation = ANY (?::oid[])
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+      """;
 
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String QUERY_CANCELED = "57014";
@@ -91,7 +114,10 @@ final class PostgresShard extends DatabaseShard {
   private long tableOid;
   private List<Relation> relations = List.of();
   private List<PostgresColumn> columns = List.of();
-  private String snapshotId = "";
+  private long deadlockTimeoutMillis;
+
+  /** The user's search path, and then the table's schema. */
+  private String userSearchPath = "";
 
   PostgresShard(DatabaseUrl url, Properties properties) {
     super(url, properties);
@@ -140,31 +166,50 @@ final class PostgresShard extends DatabaseShard {
         SET tcp_user_timeout = %1$d
         """
             .formatted(IDLE_EXPIRY.toMillis(), CONNECT_TIMEOUT.toMillis()));
+    if (version >= VERSION_17) {
+      execute(connection, "SET transaction_timeout = 0");
+    }
   }
 
-  /** Uses the user's own search path, which no later statement does. */
+  /** Uses the user's own search path, which no later query of the catalog does. */
   private void resolveTable(Connection connection) throws SQLException {
-    List<Relation> tables =
+    List<List<String>> tables =
         queryRows(
             connection,
             """
-            SELECT c.oid, nspname, relname FROM pg_catalog.pg_class c
+            SELECT nspname, relname, pg_catalog.current_schemas(false) FROM pg_catalog.pg_class c
             JOIN pg_catalog.pg_namespace n ON n.oid OPERATOR(pg_catalog.=) relnamespace
             WHERE c.oid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(?)::pg_catalog.oid
             """,
-            row ->
-                new Relation(
-                    row.getLong(1),
-                    "",
-                    quoteIdentifier(row.getString(2)) + "." + quoteIdentifier(row.getString(3)),
-                    ""),
-            url.parseTableName().stream()
-                .map(PostgresShard::quoteIdentifier)
-                .collect(Collectors.joining(".")));
+            row -> {
+              List<String> schemas =
+                  new ArrayList<>(List.of((String[]) row.getArray(3).getArray()));
+              schemas.add(row.getString(1));
+              return List.of(
+                  joinIdentifiers(List.of(row.getString(1), row.getString(2)), "."),
+                  joinIdentifiers(schemas, ", "));
+            },
+            joinIdentifiers(url.parseTableName(), "."));
     if (tables.isEmpty()) {
       throw createRefusal("the table does not exist; its name is case-sensitive");
     }
-    tableName = tables.getFirst().name();
+    tableName = tables.getFirst().getFirst();
+    userSearchPath = tables.getFirst().getLast();
+  }
+
+  private static String joinIdentifiers(List<String> names, String separator) {
+    return names.stream()
+        .map(PostgresShard::quoteIdentifier)
+        .collect(Collectors.joining(separator));
+  }
+
+  /**
+   * The planner parses the bodies of the SQL functions in the table's indexes, constraints and
+   * statistics. Each name of the later statements has an exact match in {@code pg_catalog}, which
+   * no other schema can override.
+   */
+  private void extendSearchPath(Connection reader) throws SQLException {
+    execute(reader, "SET LOCAL search_path = pg_catalog, " + userSearchPath);
   }
 
   @Override
@@ -183,16 +228,18 @@ final class PostgresShard extends DatabaseShard {
             relation.name() + " is a view or a foreign table; name the tables that store its rows");
       }
     }
-    columns = PostgresColumn.readColumns(connection, tableOid);
+    String encoding = queryText(connection, "SELECT current_setting('server_encoding')");
+    columns = PostgresColumn.readColumns(connection, tableOid, encoding);
     return new TableLayout(
         tableName,
+        encoding,
         columns.stream().map(PostgresColumn::column).toList(),
         queryRows(connection, PRIMARY_KEY_QUERY, row -> row.getString(1), tableOid),
         relations.stream().map(Relation::storageId).collect(Collectors.toSet()));
   }
 
   @Override
-  void checkLockable(Connection connection) throws SQLException {
+  void prepareLocking(Connection connection) throws SQLException {
     if (queryText(connection, "SELECT pg_is_in_recovery()::text").equals("true")) {
       throw createLockRefusal("the server is a standby, on which no lock stops writes");
     }
@@ -210,17 +257,23 @@ final class PostgresShard extends DatabaseShard {
     }
     String privileges =
         "UPDATE, DELETE, TRUNCATE"
-            + (connection.getMetaData().getDatabaseMajorVersion() >= 17 ? ", MAINTAIN" : "");
+            + (connection.getMetaData().getDatabaseMajorVersion() >= VERSION_17
+                ? ", MAINTAIN"
+                : "");
     if (queryText(connection, "SELECT has_table_privilege(?::oid, ?)::text", tableOid, privileges)
         .equals("false")) {
       throw createLockRefusal(
           "user '%s' cannot lock the table without one of the privileges %s"
               .formatted(url.user(), privileges));
     }
+    deadlockTimeoutMillis =
+        Long.parseLong(
+            queryText(
+                connection, "SELECT setting FROM pg_settings WHERE name = 'deadlock_timeout'"));
   }
 
   @Override
-  long measureDivisibleBytes(Connection connection, boolean locksTable) throws SQLException {
+  long measureDivisibleBytes(Connection connection) throws SQLException {
     return Long.parseLong(
         queryText(
             connection,
@@ -230,60 +283,101 @@ final class PostgresShard extends DatabaseShard {
 
   /**
    * The readers lock first: TRUNCATE and a rewrite empty the table for older snapshots, and a later
-   * request would queue behind them. {@code lock_timeout} would apply to each partition anew.
+   * request would queue behind them. The server cancels an autovacuum for a request that has waited
+   * for {@code deadlock_timeout}, and no writer queues behind {@code SHARE UPDATE EXCLUSIVE}.
    */
   @Override
-  boolean tryLockTable(@Nullable Connection locker, Duration timeout) throws SQLException {
-    String lockStatement =
-        "SET LOCAL statement_timeout = %d; LOCK TABLE %s IN %s MODE; SET LOCAL statement_timeout = 0";
+  boolean tryPrepareReaders(boolean excludesMaintenance) throws SQLException {
     try {
       for (Connection reader : readers) {
         execute(
             reader,
             "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
                 + RESULT_SETTINGS.replace("SET ", "SET LOCAL ")
-                + lockStatement.formatted(timeout.toMillis(), tableName, "ACCESS SHARE"));
+                + formatPreparingLock("ACCESS SHARE", ACCESS_LOCK_TIMEOUT));
       }
-      if (locker != null) {
+      if (needsLock) {
+        execute(readers.getFirst(), "SAVEPOINT unlocked");
+      }
+      if (excludesMaintenance) {
         execute(
-            locker,
-            "BEGIN; SET LOCAL idle_in_transaction_session_timeout = %d; "
-                    .formatted(LOCK_EXPIRY.toMillis())
-                + lockStatement.formatted(timeout.toMillis(), tableName, "SHARE"));
+            readers.getFirst(),
+            formatPreparingLock(
+                "SHARE UPDATE EXCLUSIVE", CANCELLATION_TIMEOUT.plusMillis(deadlockTimeoutMillis)));
       }
       return true;
     } catch (SQLException e) {
-      if (!Arrays.asList(LOCK_NOT_AVAILABLE, QUERY_CANCELED, DEADLOCK_DETECTED)
-          .contains(e.getSQLState())) {
-        throw e;
+      checkLockTimeout(e);
+      return false;
+    }
+  }
+
+  /**
+   * The first query takes the snapshot. It is sent with the lock, which cannot expire before it.
+   */
+  @Override
+  boolean tryLockAndBegin(Duration timeout) throws SQLException {
+    String lock =
+        "SET LOCAL idle_in_transaction_session_timeout = %d; %s"
+            .formatted(LOCK_EXPIRY.toMillis(), formatLock("SHARE", timeout));
+    try (Statement statement = readers.getFirst().createStatement()) {
+      statement.setEscapeProcessing(false);
+      boolean hasRows = statement.execute((needsLock ? lock : "") + LOG_POSITION_QUERY);
+      while (!hasRows && statement.getUpdateCount() >= 0) {
+        hasRows = statement.getMoreResults();
       }
-      if (locker != null) {
-        execute(locker, "ROLLBACK");
-      }
+      logPosition = mapRows(statement.getResultSet(), row -> row.getString(1)).getFirst();
+      return true;
+    } catch (SQLException e) {
+      checkLockTimeout(e);
+      return false;
+    }
+  }
+
+  /**
+   * For a {@code mode} that stops no writer, so that each partition may wait for {@code timeout}.
+   */
+  private String formatPreparingLock(String mode, Duration timeout) {
+    return "SET LOCAL lock_timeout = %d; %s SET LOCAL lock_timeout = %d"
+        .formatted(
+            timeout.toMillis(), formatLock(mode, PREPARATION_TIMEOUT), CONNECT_TIMEOUT.toMillis());
+  }
+
+  /** {@code timeout} is for all partitions together. */
+  private String formatLock(String mode, Duration timeout) {
+    return "SET LOCAL statement_timeout = %d; LOCK TABLE %s IN %s MODE; SET LOCAL statement_timeout = 0; "
+        .formatted(timeout.toMillis(), tableName, mode);
+  }
+
+  /** Throws {@code failure} unless it is a timeout, which releases the subtransaction's locks. */
+  private static void checkLockTimeout(SQLException failure) throws SQLException {
+    if (!Arrays.asList(LOCK_NOT_AVAILABLE, QUERY_CANCELED, DEADLOCK_DETECTED)
+        .contains(failure.getSQLState())) {
+      throw failure;
+    }
+  }
+
+  /** The transaction keeps the snapshot that its subtransaction has taken. */
+  @Override
+  boolean tryUnlockTable() throws SQLException {
+    try {
+      execute(readers.getFirst(), "ROLLBACK TO SAVEPOINT unlocked; RELEASE SAVEPOINT unlocked");
+      return true;
+    } catch (SQLException expired) {
+      abortConnection(readers.getFirst());
+      readers.set(0, openConnection());
       return false;
     }
   }
 
   @Override
-  @Nullable String beginSnapshot() throws SQLException {
-    String[] values =
-        queryRows(
-                readers.getFirst(),
-                "SELECT pg_export_snapshot(), CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END",
-                row -> new String[] {row.getString(1), row.getString(2)})
-            .getFirst();
-    snapshotId = values[0];
-    return values[1];
-  }
-
-  /** A savepoint is an error outside a transaction, where ROLLBACK only warns. */
-  @Override
-  void unlockTable(Connection locker) throws SQLException {
-    execute(locker, "SAVEPOINT held; ROLLBACK");
+  boolean hasMaintenanceLock(Connection connection) throws SQLException {
+    return !queryRows(connection, MAINTENANCE_QUERY, _ -> true, "{" + formatOids() + "}").isEmpty();
   }
 
   @Override
   void shareSnapshot() throws SQLException {
+    String snapshotId = queryText(readers.getFirst(), "SELECT pg_export_snapshot()");
     for (Connection reader : readers.subList(1, readers.size())) {
       execute(reader, "SET TRANSACTION SNAPSHOT '" + snapshotId.replace("'", "''") + "'");
     }
@@ -293,7 +387,7 @@ final class PostgresShard extends DatabaseShard {
   @Override
   List<String> divideTable(Connection connection, int rangeCount) throws SQLException {
     long pageCount =
-        measureDivisibleBytes(connection, /* locksTable= */ false)
+        measureDivisibleBytes(connection)
             / Long.parseLong(queryText(connection, "SELECT current_setting('block_size')"));
     return formatRanges(
         "ctid",
@@ -308,6 +402,7 @@ final class PostgresShard extends DatabaseShard {
    */
   @Override
   long countRows(Connection connection) throws SQLException {
+    extendSearchPath(connection);
     // Without tableoid, an index suffices.
     String source = relations.size() == 1 ? "FROM ONLY " + tableName : formatSource("TRUE");
     long[] values =
@@ -349,6 +444,7 @@ final class PostgresShard extends DatabaseShard {
         columnNames.stream()
             .map(name -> columns.get(tableNames.indexOf(name)))
             .toArray(PostgresColumn[]::new);
+    extendSearchPath(connection);
     CopyOut copy =
         connection
             .unwrap(PGConnection.class)
@@ -357,7 +453,7 @@ final class PostgresShard extends DatabaseShard {
                 "COPY (SELECT %s %s) TO STDOUT (FORMAT binary)"
                     .formatted(
                         Arrays.stream(selected)
-                            .map(PostgresColumn::expressions)
+                            .flatMap(column -> column.expressions().stream())
                             .collect(Collectors.joining(", ")),
                         formatSource(condition)));
     int offset = COPY_HEADER_BYTES;

@@ -3,32 +3,35 @@ package dev.keymine.storage.database;
 import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.DatabaseSource;
 import dev.keymine.storage.spi.DatabaseType;
-import dev.keymine.storage.spi.TableSchema;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The definition of one shard's table.
  *
  * @param tableName quoted, and with its schema
+ * @param encoding see {@link DatabaseSource.Position#encoding}
  * @param storageIds one for the table and each partition. Two shards with a common one share rows.
  */
 public record TableLayout(
-    String tableName, List<Column> columns, List<String> primaryKey, Set<String> storageIds) {
+    String tableName,
+    @Nullable String encoding,
+    List<Column> columns,
+    List<String> primaryKey,
+    Set<String> storageIds) {
   /**
    * A column. One that is unsupported is spooled as text, for listings.
    *
    * @param sqlType as the server names it
-   * @param enumType null unless the column is an enum; see {@link TableSchema#columnTypes}
+   * @param members null unless the column is an enum, and empty if their order is unknown
    */
   public record Column(
       String name,
       String sqlType,
       DataType type,
       @Nullable DatabaseType databaseType,
-      @Nullable String enumType,
+      @Nullable List<String> members,
       @Nullable String unsupportedReason,
       DatabaseSource.Match match) {
 
@@ -37,7 +40,7 @@ public record TableLayout(
     }
 
     Column withType(DataType newType) {
-      return new Column(name, sqlType, newType, databaseType, enumType, unsupportedReason, match);
+      return new Column(name, sqlType, newType, databaseType, members, unsupportedReason, match);
     }
 
     Column withFamily(DatabaseType.Family family) {
@@ -50,24 +53,17 @@ public record TableLayout(
           sqlType,
           type,
           newType,
-          enumType,
+          members,
           unsupportedReason,
           newType.collation() != null ? DatabaseSource.Match.VALUE_AND_TEXT : match);
     }
 
     Column withMatch(DatabaseSource.Match newMatch) {
-      return new Column(name, sqlType, type, databaseType, enumType, unsupportedReason, newMatch);
+      return new Column(name, sqlType, type, databaseType, members, unsupportedReason, newMatch);
     }
 
-    /** Without {@code members}, the order is unknown. */
-    Column withMembers(List<String> members) {
-      String newEnumType =
-          members.isEmpty()
-              ? TableSchema.UNKNOWN_ENUM
-              : members.stream()
-                  .map(member -> '"' + member.replace("\"", "\"\"") + '"')
-                  .collect(Collectors.joining(",", "enum:", ""));
-      return new Column(name, sqlType, type, databaseType, newEnumType, unsupportedReason, match);
+    Column withMembers(List<String> newMembers) {
+      return new Column(name, sqlType, type, databaseType, newMembers, unsupportedReason, match);
     }
 
     /** {@code subject} is a type or a collation, with its name. */
@@ -84,10 +80,17 @@ public record TableLayout(
 
     /** Returns whether the spooled values of both columns compare as the database's do. */
     public boolean isComparableWith(Column other) {
-      return type.equals(other.type)
+      return (type.equals(other.type) || (isUnsignedInteger() && other.isUnsignedInteger()))
           && match == other.match
           && DatabaseType.haveSameEquality(databaseType, other.databaseType)
-          && (enumType == null) == (other.enumType == null);
+          && (members == null) == (other.members == null);
+    }
+
+    /**
+     * Only {@code bigint unsigned} is {@code UINT64}; the values of the others are the same in it.
+     */
+    public boolean isUnsignedInteger() {
+      return sqlType.matches("(tiny|small|medium|big)?int\\b.* unsigned.*");
     }
 
     public String describeType() {

@@ -31,8 +31,16 @@ public record DatabaseSource(
    * @param shard a {@link DatabaseUrl} without the user
    * @param tableName quoted, and with its schema
    * @param logPosition null if the server has no log, or does not show it to the user
+   * @param encoding that of a PostgreSQL database; null for MySQL, and in a snapshot of 0.5.0
    */
-  public record Position(String shard, String tableName, @Nullable String logPosition) {}
+  public record Position(
+      String shard, String tableName, @Nullable String logPosition, @Nullable String encoding) {
+    /** The encoding whose text is spooled in its stored bytes, which need not be UTF-8. */
+    public static final String UNDECLARED_ENCODING = "SQL_ASCII";
+
+    /** A byte without a character in its encoding is spooled as this code point plus its value. */
+    public static final int UNASSIGNED_BYTE_OFFSET = 0xf700;
+  }
 
   /**
    * How a spooled value is compared with the one in the database.

@@ -56,6 +56,10 @@ public final class SpoolReader implements ShardReader {
       checkIntact(header.readInt() == columns.size());
       for (TableColumn column : columns) {
         DataType type = DataType.parseName(header.readUTF());
+        // A shard with a narrower unsigned integer has the same representation.
+        if (type.equals(DataType.INT64) && column.type().kind() == DataType.Kind.UINT64) {
+          type = column.type();
+        }
         checkIntact(column.type().kind() == type.kind() || column.type().equals(DataType.TEXT));
         storedTypes.add(type);
       }

@@ -53,6 +53,7 @@ public final class SpoolWriter {
   private final SpoolVector[] annotations;
   private final boolean[] hasPadding;
   private final Set<Integer> specialColumnIndexes = new TreeSet<>();
+  private final Set<Integer> keylessColumnIndexes = new TreeSet<>();
   private final RowHashes rowHashes = new RowHashes();
   private final Checksum checksum = new Checksum();
   private final Lz4JavaCompressor compressor = new Lz4JavaCompressor();
@@ -67,6 +68,7 @@ public final class SpoolWriter {
       long rowCount,
       String checksum,
       Set<Integer> specialColumnIndexes,
+      Set<Integer> keylessColumnIndexes,
       RowHashes.Summary rowHashes) {}
 
   /** Gives access to its bytes without a copy. */
@@ -153,7 +155,17 @@ public final class SpoolWriter {
     addNull(columnIndex);
     addEqualityKey(columnIndex, bytes, 0, bytes.length);
     rowHashes.addBytes(bytes, 0, bytes.length);
+    markSpecial(columnIndex);
+  }
+
+  /** Records that the column has a value that its type lacks. */
+  public void markSpecial(int columnIndex) {
     specialColumnIndexes.add(columnIndex);
+  }
+
+  /** Replaces {@link #addEqualityKey} if the key is unknown. The column cannot be compared then. */
+  public void omitEqualityKey(int columnIndex) {
+    keylessColumnIndexes.add(columnIndex);
   }
 
   /**
@@ -181,7 +193,11 @@ public final class SpoolWriter {
     }
     writeFrame();
     return new Summary(
-        rowCount, checksum.formatValue(), specialColumnIndexes, rowHashes.createSummary());
+        rowCount,
+        checksum.formatValue(),
+        specialColumnIndexes,
+        keylessColumnIndexes,
+        rowHashes.createSummary());
   }
 
   private void countBytes(int length) {

@@ -183,7 +183,7 @@ class DatabaseAccessTest {
           arguments[i + 1].isEmpty()
               ? ""
               : "test.hosts=" + url.getAddress() + "\ntest." + arguments[i + 1]);
-      try (DatabaseShard _ = DatabaseShard.open(url, access, /* needsLock= */ false, 1)) {
+      try (DatabaseShard _ = DatabaseShard.open(url, access, /* needsLock= */ false)) {
         System.out.println(CONNECTED);
       } catch (KeymineException e) {
         System.out.println(e.getMessage());

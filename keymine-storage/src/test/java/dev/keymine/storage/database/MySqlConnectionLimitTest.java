@@ -20,7 +20,8 @@ class MySqlConnectionLimitTest {
           """);
       DatabaseUrl url = DatabaseUrl.parse(server.getUrl("limited") + "?table=parcels");
       DatabaseAccess access = DatabaseAccess.ofLocalCommand(Map.of());
-      try (DatabaseShard shard = DatabaseShard.open(url, access, /* needsLock= */ false, 1)) {
+      try (DatabaseShard shard = DatabaseShard.open(url, access, /* needsLock= */ false)) {
+        assertThat(shard.tryPrepareSnapshot(/* excludesMaintenance= */ false)).isTrue();
         assertThat(shard.tryBeginSnapshot(Duration.ofSeconds(10))).isTrue();
       }
     }
