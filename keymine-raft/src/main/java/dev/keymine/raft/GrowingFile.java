@@ -31,13 +31,19 @@ final class GrowingFile {
     notifyAll();
   }
 
-  /** Ends the write. {@code file} is pinned and has its final name, or is null after a failure. */
-  synchronized void finishWrite(@Nullable FileReference file) {
+  /**
+   * Reveals the whole, pinned {@code file}, so that a follower syncs and verifies its copy while
+   * the leader does.
+   */
+  synchronized void recordReference(FileReference file) {
+    progress = new FileProgress(file.sizeBytes(), file);
+    notifyAll();
+  }
+
+  /** Ends the write, after which the file has its final name or is discarded. */
+  synchronized void finishWrite() {
     isClosed = true;
     temporaryPath = null;
-    if (file != null) {
-      progress = new FileProgress(file.sizeBytes(), file);
-    }
     notifyAll();
   }
 
@@ -47,13 +53,15 @@ final class GrowingFile {
   }
 
   /**
-   * Returns the progress once it exceeds {@code knownBytes}, the write has ended, or {@link
-   * #POLL_TIMEOUT} has passed. Throws {@code STATE_LOST} if the write has failed.
+   * Returns the progress once it exceeds {@code knownBytes}, the file is whole or discarded, or
+   * {@link #POLL_TIMEOUT} has passed. Throws {@code STATE_LOST} if the write has failed before the
+   * file was whole.
    */
   synchronized FileProgress awaitProgress(long knownBytes) {
     long deadlineNanos = System.nanoTime() + POLL_TIMEOUT.toNanos();
     try {
       while (!isClosed
+          && progress.file() == null
           && progress.sizeBytes() <= knownBytes
           && deadlineNanos - System.nanoTime() > 0) {
         TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());

@@ -255,7 +255,7 @@ public final class ReplicatedFiles {
     GrowingFile growing = new GrowingFile();
     growingFiles.put(id, growing);
     try (FileCopier.Copies copies = copier.createCopies(id)) {
-      FileReference file = null;
+      FileReference file;
       try {
         file =
             localFiles.write(
@@ -265,9 +265,12 @@ public final class ReplicatedFiles {
                   growing.recordProgress(path, sizeBytes);
                   copies.copyGrowingFile(sizeBytes);
                 },
-                written -> pinnedFiles.put(id, written));
+                written -> {
+                  pinnedFiles.put(id, written);
+                  growing.recordReference(written);
+                });
       } finally {
-        growing.finishWrite(file);
+        growing.finishWrite();
         copies.runAfterGrowingCopies(() -> growingFiles.remove(id));
       }
       copies.copyToQuorum(file);

@@ -15,6 +15,9 @@ import dev.keymine.raft.peer.MemberMessages.FileChunk;
 import dev.keymine.rpc.ByteSlice;
 import dev.keymine.testsupport.Conditions;
 import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -107,6 +110,24 @@ class GrowingFileTest {
             : reply);
 
     assertHasContent(firstId, commitFile(() -> waitForPrefix(firstId)));
+  }
+
+  @Test
+  void replacesACopyThatTheFollowersDiskHasDamaged() {
+    cluster.dropCalls(
+        call -> call.request() instanceof CopyFile && call.targetId().equals(secondId));
+
+    FileReference file =
+        commitFile(() -> {
+          waitForPrefix(firstId);
+          try (RandomAccessFile copy = new RandomAccessFile(listFiles(firstId).getFirst(), "rw")) {
+            copy.write(CONTENT[0] ^ 1);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+
+    assertHasContent(firstId, file);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.keymine.cli.result;
 
 import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.common.DirectIo;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,6 +18,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the files that options name. */
@@ -60,8 +63,8 @@ public final class OutputFile {
   }
 
   /**
-   * Like {@link #writeFile}, with mode 0600 and a durable replacement. {@code verifier} is not
-   * called for a pipe, a device or an open file descriptor.
+   * Like {@link #writeFile}, with mode 0600 and a durable replacement that is read back from the
+   * disk. {@code verifier} is not called for a pipe, a device or an open file descriptor.
    */
   public static void writePrivateFile(Path file, ContentWriter writer, Verifier verifier)
       throws IOException {
@@ -69,7 +72,19 @@ public final class OutputFile {
     if (target == null) {
       appendContent(file, writer);
     } else {
-      replaceFile(target, PosixFilePermissions.fromString("rw-------"), writer, verifier);
+      CRC32C written = new CRC32C();
+      replaceFile(
+          target,
+          PosixFilePermissions.fromString("rw-------"),
+          output -> writer.writeContent(new CheckedOutputStream(output, written)),
+          newFile -> {
+            CRC32C stored = new CRC32C();
+            DirectIo.readFromDisk(newFile, stored::update);
+            if (stored.getValue() != written.getValue()) {
+              throw new IOException("The disk of " + file + " has damaged the new content");
+            }
+            verifier.verifyFile(newFile);
+          });
       try (FileChannel directory =
           FileChannel.open(getDirectory(target), StandardOpenOption.READ)) {
         directory.force(true);

@@ -1,5 +1,6 @@
 package dev.keymine.raft.disk;
 
+import dev.keymine.common.DirectIo;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -179,7 +180,7 @@ public final class LocalFiles {
   }
 
   /**
-   * Writes a file durably.
+   * Writes a file durably. Throws {@code UNAVAILABLE} if the disk then returns other content.
    *
    * @param beforePublish sees the size and checksum before the file gets its final name, and throws
    *     to discard it
@@ -208,6 +209,7 @@ public final class LocalFiles {
       beforePublish.accept(file);
       markOwned(id);
       syncer.syncPath(temporaryFile);
+      verifyStoredContent(temporaryFile, file);
       getMarker(id).renameFile(temporaryFile, getPath(file), syncer);
       return file;
     } catch (IOException | UncheckedIOException e) {
@@ -215,6 +217,16 @@ public final class LocalFiles {
     } finally {
       // The next start removes a temporary file that cannot be deleted now.
       var _ = temporaryFile.toFile().delete();
+    }
+  }
+
+  private static void verifyStoredContent(Path path, FileReference expected) throws IOException {
+    CRC32C checksum = new CRC32C();
+    DirectIo.readFromDisk(path, checksum::update);
+    if (checksum.getValue() != expected.checksum() || Files.size(path) != expected.sizeBytes()) {
+      String message = "The content of " + path + " differs from what was written; check its disk";
+      LOGGER.warning(message);
+      throw new KeymineException(ErrorCode.UNAVAILABLE, message);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.raft.model.ContentWriter;
 import dev.keymine.raft.model.FileReference;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -101,6 +102,26 @@ class LocalFilesTest {
 
     assertThatThrownBy(() -> files.write(UUID.randomUUID().toString(), writer, _ -> {}))
         .hasFieldOrPropertyWithValue("code", ErrorCode.DISK_FULL);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void discardsAFileThatTheDiskHasDamaged() throws IOException {
+    LocalFiles files =
+        new LocalFiles(
+            directory,
+            ownedDirectory,
+            0,
+            path -> {
+              if (Files.isRegularFile(path)) {
+                Files.write(path, new byte[] {3});
+              }
+            });
+
+    assertThatThrownBy(
+            () -> files.write(UUID.randomUUID().toString(), output -> output.write(1), _ -> {}))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+        .hasMessageContaining("differs from what was written");
     assertThat(directory).isEmptyDirectory();
   }
 

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The reply to the last chunk means that the file is synced. Only then does it replace an
  * earlier copy.
  *
- * @param shardChecksum null for a new upload; a file that does not match it is discarded with
- *     {@code STATE_LOST}
+ * @param shardChecksum required with the last chunk; a file that does not match it is discarded
+ *     with {@code STATE_LOST}
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record WriteUploadChunk(

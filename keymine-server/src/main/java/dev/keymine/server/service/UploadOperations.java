@@ -23,6 +23,7 @@ import dev.keymine.server.state.ExpiryDispute;
 import dev.keymine.server.state.SnapshotRecord;
 import dev.keymine.server.state.StateCodec;
 import dev.keymine.server.state.TermLog;
+import dev.keymine.storage.file.Checksum;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
@@ -381,6 +382,7 @@ final class UploadOperations {
     digest.update(StateCodec.encodeValue(List.of(caller.id(), requestId, request)));
     Transport fileTransport = UploadTransport.createForFile(transport, upload);
     Map<String, CompletableFuture<Acknowledgement>> writes = new HashMap<>();
+    Checksum checksum = new Checksum();
     long offset = 0;
     try {
       do {
@@ -389,9 +391,12 @@ final class UploadOperations {
           throw new EOFException("it is shorter");
         }
         digest.update(data);
+        checksum.addBytes(data, 0, data.length);
         // The previous chunk was written while this one was received.
         awaitWrites(writes, workerIds, requiredCount);
-        WriteUploadChunk chunk = new WriteUploadChunk(upload, offset, data, null);
+        boolean isLast = checksum.getSizeBytes() == request.sizeBytes();
+        WriteUploadChunk chunk =
+            new WriteUploadChunk(upload, offset, data, isLast ? checksum.formatValue() : null);
         workerIds.forEach(workerId -> writes.put(workerId, fileTransport.send(workerId, chunk)));
         offset += data.length;
       } while (offset < request.sizeBytes());
@@ -445,7 +450,10 @@ final class UploadOperations {
       } catch (KeymineException failure) {
         workerIds.remove(workerId);
         if (workerIds.size() < requiredCount) {
-          throw failure;
+          throw failure.getCode() == ErrorCode.STATE_LOST
+              ? new KeymineException(
+                  ErrorCode.UNAVAILABLE, workerId + ": " + failure.getMessage(), failure)
+              : failure;
         }
         LOGGER.log(
             Level.WARNING,

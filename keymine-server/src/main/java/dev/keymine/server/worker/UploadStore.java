@@ -2,6 +2,7 @@ package dev.keymine.server.worker;
 
 import dev.keymine.api.snapshot.Upload;
 import dev.keymine.api.snapshot.UploadRequest;
+import dev.keymine.common.DirectIo;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.DurableFiles;
@@ -16,13 +17,11 @@ import dev.keymine.server.protocol.ReadUploadChunk;
 import dev.keymine.server.protocol.RestoreUploadFile;
 import dev.keymine.server.protocol.StoredUpload;
 import dev.keymine.server.protocol.WriteUploadChunk;
-import dev.keymine.storage.ShardChecksums;
-import dev.keymine.storage.Storage;
+import dev.keymine.storage.file.Checksum;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.file.DiskUse;
 import dev.keymine.storage.file.SharedDisk;
-import dev.keymine.storage.spi.ShardFile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -39,6 +38,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
@@ -256,7 +257,8 @@ public final class UploadStore implements DataRoot {
       }
       if (chunk.offset() + chunk.data().length == upload.sizeBytes()) {
         try {
-          publishCopy(partialFile, upload, chunk.shardChecksum());
+          syncAndVerify(partialFile, upload, chunk.shardChecksum());
+          publishCopy(partialFile, upload);
         } finally {
           var _ = partialFile.toFile().delete();
         }
@@ -269,17 +271,26 @@ public final class UploadStore implements DataRoot {
     }
   }
 
-  /** Returns the shard path of the spool, once what {@code writer} writes is synced. */
+  /**
+   * Returns the shard path of the spool, once what {@code writer} writes is synced and verified.
+   */
   public String storeSpool(String spoolId, IOConsumer<OutputStream> writer) throws IOException {
     Upload spool = Upload.ofSpool(spoolId, StoredUpload.UNKNOWN_SIZE);
     Path partialFile = directory.resolve(spoolId).resolve(PARTIAL_NAME);
     beginWrite(spool);
     try {
       createUploadDirectory(spool);
+      CRC32C written = new CRC32C();
       try (OutputStream output = disk.openStream(DiskUse.DATA, partialFile, /* appends= */ false)) {
-        writer.accept(output);
+        writer.accept(new CheckedOutputStream(output, written));
       }
-      publishCopy(partialFile, spool, null);
+      syncer.syncPath(partialFile);
+      CRC32C stored = new CRC32C();
+      DirectIo.readFromDisk(partialFile, stored::update);
+      if (stored.getValue() != written.getValue()) {
+        throw createChecksumFailure(ErrorCode.UNAVAILABLE, spool);
+      }
+      publishCopy(partialFile, spool);
       return spool.getPath();
     } finally {
       var _ = partialFile.toFile().delete();
@@ -292,7 +303,8 @@ public final class UploadStore implements DataRoot {
     beginWrite(target);
     try {
       createUploadDirectory(target);
-      publishCopy(getFile(request.source()), target, request.shardChecksum());
+      syncAndVerify(getFile(request.source()), target, request.shardChecksum());
+      publishCopy(getFile(request.source()), target);
       return Acknowledgement.INSTANCE;
     } catch (IOException failure) {
       throw DurableFiles.classifyFailure(directory, failure);
@@ -320,15 +332,25 @@ public final class UploadStore implements DataRoot {
     }
   }
 
-  /** Replaces the copy of {@code upload} only if {@code file} is verified and synced. */
-  private void publishCopy(Path file, Upload upload, @Nullable String shardChecksum)
+  private void syncAndVerify(Path file, Upload upload, @Nullable String shardChecksum)
       throws IOException {
-    if (shardChecksum != null && !shardChecksum.startsWith(computeChecksum(file))) {
-      throw new KeymineException(
-          ErrorCode.STATE_LOST,
-          "The new copy of upload %s has a wrong checksum".formatted(upload.id()));
-    }
     syncer.syncPath(file);
+    if (shardChecksum != null) {
+      Checksum stored = new Checksum();
+      DirectIo.readFromDisk(file, stored::addBytes);
+      if (!shardChecksum.startsWith(stored.formatValue())) {
+        throw createChecksumFailure(ErrorCode.STATE_LOST, upload);
+      }
+    }
+  }
+
+  private static KeymineException createChecksumFailure(ErrorCode code, Upload upload) {
+    return new KeymineException(
+        code, "The new copy of upload %s has a wrong checksum".formatted(upload.id()));
+  }
+
+  /** Replaces the copy of {@code upload} with {@code file}, which is synced and verified. */
+  private void publishCopy(Path file, Upload upload) throws IOException {
     // An earlier attempt may have created the directories, and failed to sync them.
     syncer.syncPath(directory);
     syncer.syncPath(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
@@ -338,12 +360,6 @@ public final class UploadStore implements DataRoot {
   /** A file is unreadable while its marker exists, so that it does not count as a copy. */
   private static RenameMarker getMarker(Path file) {
     return new RenameMarker(file.resolveSibling(RenameMarker.SUFFIX));
-  }
-
-  private String computeChecksum(Path file) {
-    Storage storage = new Storage(uploadedFiles, directory, null);
-    return ShardChecksums.computeFileChecksum(
-        storage.openFile(ShardFile.ofLocalPath(directory.relativize(file).toString())));
   }
 
   private Path getFile(Upload upload) {

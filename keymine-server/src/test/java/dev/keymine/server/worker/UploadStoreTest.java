@@ -11,6 +11,7 @@ import dev.keymine.rpc.RequestRouter;
 import dev.keymine.server.protocol.RestoreUploadFile;
 import dev.keymine.server.protocol.StoredUpload;
 import dev.keymine.server.protocol.WriteUploadChunk;
+import dev.keymine.storage.file.Checksum;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.file.DiskUse;
 import dev.keymine.storage.file.SharedDisk;
@@ -36,6 +37,7 @@ class UploadStoreTest {
   @TempDir Path directory;
   private UploadStore store;
   private Predicate<Path> isSyncFailing = _ -> false;
+  private boolean isDiskDamaging;
 
   @BeforeEach
   void openStore() {
@@ -47,6 +49,9 @@ class UploadStoreTest {
             path -> {
               if (isSyncFailing.test(path)) {
                 throw new IOException("Input/output error");
+              }
+              if (isDiskDamaging && path.endsWith(".partial")) {
+                Files.writeString(path, CONTENT.replace('1', '3'));
               }
               DurableFiles.sync(path);
             });
@@ -117,6 +122,29 @@ class UploadStoreTest {
     Files.createFile(directory.resolve("snapshot-abc.0/.expires-1234"));
 
     assertThat(store.listUploads().getFirst().expireTimeMillis()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void confirmsNoSpoolThatItsDiskHasDamaged() {
+    isDiskDamaging = true;
+
+    assertThatThrownBy(() ->
+            store.storeSpool(
+                "group.0", output -> output.write(CONTENT.getBytes(StandardCharsets.UTF_8))))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    assertThat(directory.resolve("group.0")).isEmptyDirectory();
+  }
+
+  @Test
+  void confirmsNoCopyThatItsDiskHasDamagedDuringTheSync() {
+    byte[] content = CONTENT.getBytes(StandardCharsets.UTF_8);
+    Checksum checksum = new Checksum();
+    checksum.addBytes(content, 0, content.length);
+    isDiskDamaging = true;
+
+    assertThatThrownBy(() -> writeFile(UPLOAD, CONTENT, checksum.formatValue()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STATE_LOST);
+    assertUnavailable();
   }
 
   @Test

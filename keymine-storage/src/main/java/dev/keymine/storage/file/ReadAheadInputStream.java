@@ -27,8 +27,7 @@ public final class ReadAheadInputStream extends InputStream {
   /** A range is read ahead if it fills the buffers this many times. */
   private static final int MIN_FILL_COUNT = 16;
 
-  /** A multiple of the block size of file systems. */
-  public static final int ALIGNMENT_BYTES = 64 << 10;
+  public static final int ALIGNMENT_BYTES = DirectIo.ALIGNMENT_BYTES;
 
   private static final int CACHE_SAMPLE_COUNT = 4;
 
@@ -66,7 +65,10 @@ public final class ReadAheadInputStream extends InputStream {
     ByteBuffer memory =
         ByteBuffer.allocateDirect(blockCount * blockBytes + 2 * ALIGNMENT_BYTES)
             .alignedSlice(ALIGNMENT_BYTES);
-    channel = direct ? openDirect(file, memory) : AsynchronousFileChannel.open(file);
+    channel =
+        direct && DirectIo.supportsReads(file, memory)
+            ? AsynchronousFileChannel.open(file, DirectIo.getOpenOption())
+            : AsynchronousFileChannel.open(file);
     sizeBytes = channel.size();
     current = memory.slice(0, blockBytes).limit(0);
     for (int i = 1; i < blockCount; i++) {
@@ -96,17 +98,6 @@ public final class ReadAheadInputStream extends InputStream {
       // Some file systems cannot map files. The read that follows reports any other failure.
       return true;
     }
-  }
-
-  /** Opens {@code file} for buffered reads instead if its file system refuses direct ones. */
-  private static AsynchronousFileChannel openDirect(Path file, ByteBuffer memory)
-      throws IOException {
-    try (FileChannel trial = FileChannel.open(file, DirectIo.getOpenOption())) {
-      trial.read(memory.slice(0, ALIGNMENT_BYTES), 0);
-    } catch (IOException | UnsupportedOperationException e) {
-      return AsynchronousFileChannel.open(file);
-    }
-    return AsynchronousFileChannel.open(file, DirectIo.getOpenOption());
   }
 
   @Override
