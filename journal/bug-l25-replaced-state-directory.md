@@ -28,7 +28,7 @@ A cluster id in `files`: an old copy has the same id.
 
 **Tests.** `ReplacedDirectoryTest.endsACoordinatorWhoseStateDirectoryIsEmptied` and `endsAWorkerWhoseDirectoryAnotherOneHasLocked`; `ReplicatedFilesTest.changesNoFileOfTheNextOwnerOfItsDirectory`; `FileRetentionTest.keepsResultFilesBesideALogThatLacksThem`.
 
-**What remains.** Ratis writes its term and renames its log segments by path. A coordinator that was paused while another one took its directory could do so in the 0.25 s after it resumes. Two trials, with one coordinator and with three, did not show it: the process exited, and the new owner served its result after a restart.
+**What remained,** until the last section. Ratis writes its term and renames its log segments by path. A coordinator that was paused while another one took its directory could do so in the 0.25 s after it resumes. Two trials, with one coordinator and with three, did not show it: the process exited, and the new owner served its result after a restart.
 
 **Cost.** One `stat` for each batch of commits. Without any worker, the result of a job that was deleted while a coordinator was down stays on its disk.
 
@@ -45,3 +45,19 @@ A cluster id in `files`: an old copy has the same id.
 **Test.** `FileRetentionTest.keepsResultFilesBesideAnEmptyLogThatANewWorkerConfirms`, which includes that restart.
 
 **Cost.** An empty file for each result, without a sync. Files of a log that was given up stay until an operator removes them, as do those whose marker a power cut has lost, and those of jobs that were deleted while a coordinator was down for its upgrade from 0.5.0.
+
+## Ratis renamed the next owner's log segment
+
+**Found by** reading Ratis. A test then showed it by construction: fill a segment, put a copy of the directory in its place, and submit one more command. The former owner closed the copy's open segment,
+and on its exit deleted the copy's `in_use.lock`.
+
+**Cause.** Ratis renames and deletes by path. No check of the ownership helps, since the pause can come between the check and the call.
+
+**Fix.** Ratis gets its storage directory as `raft-owner-UUID`, a symbolic link to `raft` that only this process knows. Emptying or replacing the directory removes the link, and whoever acquires the lock deletes all such links
+before it reads the log. The kernel resolves the path within the call, so no window is left.
+
+**Rejected.** A path below `/proc/self/fd`: Java does not reveal the descriptor's number, and a late thread could use it after it was closed and reused.
+
+**Test.** `DirectoryTakeoverTest`, which failed before.
+
+**Cost.** The state directory needs a file system with symbolic links, and Ratis's own messages show that path.

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of a member's directory, and the directory syncs that Ratis omits. */
@@ -27,7 +28,10 @@ public final class StateDirectory implements AutoCloseable {
   /** The directory of a group in which Ratis stores the state snapshots. */
   private static final String SNAPSHOT_DIRECTORY_NAME = "sm";
 
+  private static final String OWNER_LINK_PREFIX = "raft-owner-";
+
   private final Path root;
+  private final Path ownerLink;
   private final UUID groupId;
   private final List<MemberFile> memberFiles;
   private final CommitFile commitFile;
@@ -41,6 +45,7 @@ public final class StateDirectory implements AutoCloseable {
   /** Refuses a directory that belongs to another member or format. Changes no file. */
   public StateDirectory(StoreConfig config) throws IOException {
     root = config.directory();
+    ownerLink = root.resolve(OWNER_LINK_PREFIX + UUID.randomUUID());
     String memberIds = String.join(",", config.memberIds());
     // Members that disagree on the member list are in different groups, and refuse each other.
     groupId = UUID.nameUUIDFromBytes(memberIds.getBytes(StandardCharsets.UTF_8));
@@ -87,6 +92,22 @@ public final class StateDirectory implements AutoCloseable {
     if (lock == null) {
       throw new IOException("Another coordinator holds " + lockFile);
     }
+    for (String name : DurableFiles.listNames(root)) {
+      if (name.startsWith(OWNER_LINK_PREFIX)) {
+        // A copy of the state directory may have a directory in place of the link.
+        PathUtils.delete(root.resolve(name));
+      }
+    }
+  }
+
+  /**
+   * Returns a path of the Raft root that resolves only until another process acquires the lock,
+   * empties the directory or replaces it. Ratis renames and deletes files by path, and a pause can
+   * outlast any check of the ownership.
+   */
+  public Path createOwnerLink() throws IOException {
+    checkOwnership();
+    return Files.createSymbolicLink(ownerLink, root.relativize(getRaftRoot()));
   }
 
   /**
@@ -105,6 +126,8 @@ public final class StateDirectory implements AutoCloseable {
   public void close() throws IOException {
     DirectoryLock acquired = lock;
     if (acquired != null) {
+      // The next owner removes a link that cannot be deleted now.
+      var _ = ownerLink.toFile().delete();
       acquired.close();
     }
   }

@@ -47,7 +47,7 @@ public final class RatisServers {
         (logger, level) -> logger.setLevel(Objects.requireNonNullElse(logger.getLevel(), level)));
     RaftProperties properties = RatisTimeouts.createProperties(config, electionTimeout, termLock);
     RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.getRaftRoot().toFile()));
+    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.createOwnerLink().toFile()));
 
     configureLog(properties, config);
     Parameters parameters = new Parameters();
