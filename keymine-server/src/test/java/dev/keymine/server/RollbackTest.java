@@ -8,16 +8,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.server.protocol.Watermark;
 import dev.keymine.server.service.ClusterService;
 import dev.keymine.server.worker.WatermarkFile;
 import dev.keymine.storage.spi.InputOptions;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -286,7 +287,6 @@ class RollbackTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "X92", message = "worker-1:worker-1.csv was removed since it was created")
   void reportsAWorkerThatHasNotStartedSinceARestoreAsUnavailable() throws IOException {
     startCluster(1, 2);
     List<String> workerIds = List.of(WORKER_ID, "worker-1");
@@ -314,6 +314,43 @@ class RollbackTest {
             () -> cluster.getLeader().createSnapshot(User.ADMIN, definition, List.of(), "nightly"))
         .hasMessageNotContaining("was removed")
         .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+  }
+
+  /** The empty state has registered the worker, so its next term waits for that one. */
+  @Test
+  void asksARestoreToRetryUntilTheTermOfAnEmptyStateHasStarted() throws IOException {
+    startCluster(1, 1);
+    commitSize(1);
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    cluster.getLeader().prepareBackup(User.ADMIN).writeContent(backup);
+    cluster.stopWorker(WORKER_ID);
+    Path watermark = getState(WORKER_ID + ".watermark");
+    Path savedWatermark = Files.move(watermark, directory.resolve("saved.watermark"));
+    replaceDisks("absent");
+    cluster.startWorker(WORKER_ID);
+    cluster.waitForLiveWorkers(1);
+    cluster.stopWorker(WORKER_ID);
+    Files.move(savedWatermark, watermark, StandardCopyOption.REPLACE_EXISTING);
+    cluster.startWorker(WORKER_ID);
+    waitUntil(() -> cluster.getLeader().getNodeStatus().rejoinWait() != null);
+    cluster.stopWorker(WORKER_ID);
+    copyDisks("unused");
+
+    waitUntil(() -> {
+      try {
+        cluster
+            .getLeader()
+            .restoreBackup(User.ADMIN, new ByteArrayInputStream(backup.toByteArray()));
+        return true;
+      } catch (KeymineException refusal) {
+        assertThat(refusal)
+            .hasMessageNotContaining("data-loss")
+            .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        return false;
+      }
+    });
+
+    assertThat(cluster.getLeader().getClusterSize()).isEqualTo(1);
   }
 
   private void startCluster(int coordinatorCount, int workerCount) throws IOException {

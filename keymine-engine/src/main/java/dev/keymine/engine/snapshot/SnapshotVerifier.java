@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Checks that a definition still selects the files of a stored snapshot, with the same bytes. */
 public final class SnapshotVerifier {
@@ -30,8 +31,10 @@ public final class SnapshotVerifier {
       SnapshotDefinition definition,
       Snapshot snapshot) {
     Map<ShardLocation, String> checksums = new LinkedHashMap<>();
+    Set<String> registeredIds = Set.copyOf(workerIds);
     for (Shard shard : snapshot.shards()) {
       shard.locations().forEach(location -> checksums.put(location, shard.checksum()));
+      checkRegistered(snapshot, shard, registeredIds);
     }
     WorkerCalls calls = new WorkerCalls(transport, workerIds, definition);
     Map<String, List<String>> pathsByWorker =
@@ -48,9 +51,12 @@ public final class SnapshotVerifier {
         }
       }
     });
-    missingLocations.removeIf(location -> !calls.isLive(location.workerId()));
+    Predicate<ShardLocation> isListed =
+        location ->
+            registeredIds.contains(location.workerId()) && calls.isLive(location.workerId());
+    missingLocations.removeIf(isListed.negate());
     for (Shard shard : snapshot.shards()) {
-      if (shard.locations().stream().noneMatch(location -> calls.isLive(location.workerId()))) {
+      if (shard.locations().stream().noneMatch(isListed)) {
         calls.checkNoLoss();
       }
     }
@@ -74,6 +80,17 @@ public final class SnapshotVerifier {
               }
               return checksum;
             });
+  }
+
+  /** A restored state knows no worker until it has started. */
+  private static void checkRegistered(Snapshot snapshot, Shard shard, Set<String> registeredIds) {
+    List<String> holderIds = shard.locations().stream().map(ShardLocation::workerId).toList();
+    if (!holderIds.isEmpty() && holderIds.stream().noneMatch(registeredIds::contains)) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE,
+          "Snapshot '%s' already exists, but no worker of its shard %s is registered; start %s. If it was retired, choose another name"
+              .formatted(snapshot.name(), shard.id(), String.join(" or ", holderIds)));
+    }
   }
 
   /** A snapshot lacks the copies of a worker that was down when it was created. */

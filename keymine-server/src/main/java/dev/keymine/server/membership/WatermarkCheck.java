@@ -168,7 +168,7 @@ public final class WatermarkCheck {
   /** An empty state is not: its term runs despite the loss, since a restore needs it. */
   public boolean isRolledBack() {
     TermHistory.Loss loss = findLoss();
-    return loss != null && !(loss.isOtherCluster() && state.isEmpty());
+    return loss != null && !loss.allowsRestore(state);
   }
 
   /** Returns the loss that keeps this leader from serving, if any. */

@@ -582,7 +582,11 @@ public final class ReplicatedClusterService implements ClusterService {
   private LeaderTerm getTermForRestore() {
     LeaderTerm term = leaderLoop.findTerm();
     if (term == null) {
-      requireNoLoss();
+      TermHistory.Loss loss = leaderLoop.awaitLoss();
+      if (loss != null && loss.allowsRestore(state)) {
+        throw new KeymineException(ErrorCode.UNAVAILABLE, "The leader is still starting; retry");
+      }
+      requireNoLoss(loss);
       throw new LeaderRedirectException(getNodeStatus());
     }
     return term;

@@ -35,6 +35,11 @@ public record TermHistory(
    * @param isOtherCluster whether the watermark is of an unrelated epoch, which a restore explains
    */
   public record Loss(String epoch, String workerId, boolean isOtherCluster) {
+    /** Returns whether a restore into {@code state} would end this loss. */
+    public boolean allowsRestore(ClusterState state) {
+      return isOtherCluster && state.isEmpty();
+    }
+
     /** Returns the cause and the remedies, for operators. */
     public String formatReason() {
       String format =
