@@ -10,8 +10,9 @@
 
 **Tests.** `OutdatedWorkerTest.ignoresTheVersionOfAnEarlierProcessAtTheSameAddress` failed before. The tester's script passes with 0.3.0.
 
-**Remainder.** A tester of this fix still got the refusal for under a second, until the leader had declared the worker dead. A repeated request succeeds. No fix was tried.
+**Remainder.** A tester of this fix still got the refusal for under a second, until the leader had declared the worker dead. A request that a live worker refuses as `invalid_argument` is now followed by the same probe, and fails as `unavailable` if another process answers.
+A probe before every request was rejected for its round trip.
 
 **Cost.** One more round trip for each request to a dead worker. `cluster workers` still lists a dead worker with the version that it last reported.
 
-**Test of the remainder.** `WorkerDirectoryTest.treatsAWorkerThatRestartedOnAnOldReleaseAsDownAtOnce` is expected to fail.
+**Test of the remainder.** `WorkerDirectoryTest.treatsAWorkerThatRestartedOnAnOldReleaseAsDownAtOnce` failed before.

@@ -30,7 +30,7 @@ public interface Connector {
       int declaredWorkerCount,
       SnapshotDefinition definition) {
     if (definition.namesDatabase()) {
-      return new DatabaseTable(transport, liveWorkerIds, definition);
+      return new DatabaseTable(transport, workerIds, liveWorkerIds, definition);
     }
     SharedTable table =
         SharedTable.findTable(transport, workerIds, liveWorkerIds, declaredWorkerCount, definition);

@@ -48,18 +48,25 @@ final class DatabaseTable implements Connector {
   private record Spool(String shardId, ShardLocation location, SpoolWriter.Summary summary) {}
 
   private final WorkerCalls calls;
+  private final List<String> registeredIds;
   private final SnapshotDefinition definition;
   private final Duration retryTimeout;
 
-  DatabaseTable(Transport transport, List<String> liveWorkerIds, SnapshotDefinition definition) {
-    this(transport, liveWorkerIds, definition, RETRY_TIMEOUT);
+  DatabaseTable(
+      Transport transport,
+      List<String> registeredIds,
+      List<String> liveWorkerIds,
+      SnapshotDefinition definition) {
+    this(transport, registeredIds, liveWorkerIds, definition, RETRY_TIMEOUT);
   }
 
   DatabaseTable(
       Transport transport,
+      List<String> registeredIds,
       List<String> liveWorkerIds,
       SnapshotDefinition definition,
       Duration retryTimeout) {
+    this.registeredIds = registeredIds;
     calls = new WorkerCalls(transport, liveWorkerIds, /* toleratesLoss= */ false);
     this.definition = definition;
     this.retryTimeout = retryTimeout;
@@ -96,8 +103,11 @@ final class DatabaseTable implements Connector {
     for (DatabaseUrl url : urls) {
       if (url.workerId() != null
           && shardCounts.computeIfPresent(url.workerId(), (_, count) -> count + 1) == null) {
-        throw InputErrors.createInvalidInput(
-            url, "its worker '" + url.workerId() + "' is down or not registered");
+        throw registeredIds.contains(url.workerId())
+            ? new KeymineException(
+                ErrorCode.UNAVAILABLE, url + ": its worker '" + url.workerId() + "' is down")
+            : InputErrors.createInvalidInput(
+                url, "its worker '" + url.workerId() + "' is not registered");
       }
     }
     List<Reader> readers = new ArrayList<>();

@@ -3,9 +3,15 @@ package dev.keymine.engine.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.Transport;
+import dev.keymine.storage.spi.DatabaseSource.Consistency;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.Snapshot;
@@ -17,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterAll;
@@ -32,6 +39,26 @@ import org.junit.jupiter.api.io.TempDir;
 /** What every {@link Connector} must do, on two workers. */
 class ConnectorTest {
   private static final Path LAKE = Path.of("../keymine-storage/src/test/resources/lake");
+
+  @Test
+  void reportsTheWorkerOfADatabaseShardAsUnavailableOnlyIfItIsRegistered() {
+    SnapshotDefinition definition =
+        DatabaseTableContract.defineSnapshot(
+            List.of("postgresql://user@127.0.0.1:1/shop?worker=b"), "orders", Consistency.GLOBAL);
+    Transport transport =
+        new Transport() {
+          @Override
+          public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
+            throw new AssertionError("No request is expected: " + request);
+          }
+        };
+    Map.of(List.of("a", "b"), ErrorCode.UNAVAILABLE, List.of("a"), ErrorCode.INVALID_INPUT)
+        .forEach((workerIds, expectedCode) ->
+            assertThatThrownBy(() ->
+                    Connector.openOnCluster(transport, workerIds, List.of("a"), 0, definition)
+                        .createSnapshot(new JobTag("t", 1, "user", JobOptions.Priority.NORMAL)))
+                .hasFieldOrPropertyWithValue("code", expectedCode));
+  }
 
   /** The tests of one table, whose column {@code id} is a key. */
   @TestInstance(TestInstance.Lifecycle.PER_CLASS)

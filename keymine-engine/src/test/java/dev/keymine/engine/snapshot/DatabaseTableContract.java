@@ -551,7 +551,11 @@ abstract class DatabaseTableContract {
 
   Snapshot createSnapshot(String table, Transport transport, Duration retryTimeout) {
     return new DatabaseTable(
-            transport, List.of("w"), defineSnapshot(shards.listUrls(), table, null), retryTimeout)
+            transport,
+            List.of("w"),
+            List.of("w"),
+            defineSnapshot(shards.listUrls(), table, null),
+            retryTimeout)
         .createSnapshot(new JobTag(table, 1, "user", JobOptions.Priority.NORMAL));
   }
 

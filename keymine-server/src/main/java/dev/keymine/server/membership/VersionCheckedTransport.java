@@ -9,6 +9,7 @@ import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Treats a worker as down unless it has reported the leader's version. A worker of another version
@@ -31,16 +32,35 @@ public record VersionCheckedTransport(Transport transport, WorkerDirectory direc
       // has started at the same address.
       if (directory.getLiveness(nodeId) != WorkerDirectory.Liveness.DEAD
           || directory.probeProcess(nodeId)) {
-        return transport.send(nodeId, request);
+        return sendToReportedProcess(nodeId, request);
       }
       report = null;
     }
-    return CompletableFuture.failedFuture(
-        new KeymineException(
-            ErrorCode.UNAVAILABLE,
-            report == null
-                ? nodeId + " is down, or runs another version than the leader"
-                : "%s has version %s, but the leader has %s"
-                    .formatted(nodeId, report.version(), Version.CURRENT)));
+    return CompletableFuture.failedFuture(createUnavailable(nodeId, report));
+  }
+
+  /** Another release refuses the request before the reported process is declared dead. */
+  private <R> CompletableFuture<R> sendToReportedProcess(String nodeId, Request<R> request) {
+    CompletableFuture<R> reply = transport.send(nodeId, request);
+    CompletableFuture<R> checkedReply =
+        reply.exceptionallyComposeAsync(
+            failure ->
+                KeymineException.from(failure).getCode() == ErrorCode.INVALID_ARGUMENT
+                        && !directory.probeProcess(nodeId)
+                    ? CompletableFuture.failedFuture(createUnavailable(nodeId, null))
+                    : reply,
+            Thread::startVirtualThread);
+    // Passes on a cancellation.
+    var _ = checkedReply.whenComplete((_, _) -> reply.cancel(true));
+    return checkedReply;
+  }
+
+  private static KeymineException createUnavailable(String nodeId, @Nullable WorkerReport report) {
+    return new KeymineException(
+        ErrorCode.UNAVAILABLE,
+        report == null
+            ? nodeId + " is down, or runs another version than the leader"
+            : "%s has version %s, but the leader has %s"
+                .formatted(nodeId, report.version(), Version.CURRENT));
   }
 }

@@ -143,7 +143,6 @@ class WorkerDirectoryTest {
 
   /** An old release has started at the worker's address, and its last heartbeat is not overdue. */
   @Test
-  @ExpectedFailure(bug = "X48", message = "defines IdentifyWorker differently")
   void treatsAWorkerThatRestartedOnAnOldReleaseAsDownAtOnce() {
     WorkerDirectory directory = new WorkerDirectory(List.of(), _ -> false, () -> {});
     sendHeartbeat(directory, 0, null);
