@@ -22,8 +22,10 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
@@ -55,7 +57,7 @@ final class MemberSynchronizer implements Runnable {
   private final Parts parts;
   private final Map<String, Instant> nextVerifyTimesById = new HashMap<>();
   private final Set<String> lostIds = new HashSet<>();
-  private final Set<String> uncopiedIds = new HashSet<>();
+  private final Set<String> uncopiedIds = new ConcurrentSkipListSet<>();
 
   /** The files of an earlier process that no state has referenced since. Another state may. */
   private final Set<String> inheritedIds;
@@ -66,6 +68,11 @@ final class MemberSynchronizer implements Runnable {
     this.memberId = memberId;
     this.parts = parts;
     inheritedIds = new HashSet<>(parts.localFiles().getInitialIds());
+  }
+
+  /** Returns the live files whose latest copy has failed. Thread-safe. */
+  List<String> listUncopiedIds() {
+    return List.copyOf(uncopiedIds);
   }
 
   @Override
@@ -141,6 +148,7 @@ final class MemberSynchronizer implements Runnable {
         parts.localFiles().delete(id);
       }
     }
+    uncopiedIds.retainAll(liveIds);
     KeymineException failure = null;
     for (FileReference file : live.files()) {
       try {
@@ -148,6 +156,7 @@ final class MemberSynchronizer implements Runnable {
             && (!lostIds.contains(file.id()) || isVerificationDue(file))) {
           verifyFile(file, leaderId);
         }
+        uncopiedIds.remove(file.id());
       } catch (KeymineException e) {
         // One file without a reachable copy must not keep the others from being copied.
         failure = e;
@@ -161,7 +170,6 @@ final class MemberSynchronizer implements Runnable {
     if (failure != null) {
       throw failure;
     }
-    uncopiedIds.clear();
     return live.lastCommit().index();
   }
 

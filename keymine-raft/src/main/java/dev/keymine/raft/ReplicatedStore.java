@@ -58,6 +58,7 @@ public final class ReplicatedStore implements AutoCloseable {
   private final ForcedRejoin forcedRejoin;
   private final RaftMember member;
   private final ReplicatedFiles files;
+  private final MemberSynchronizer synchronizer;
   private final Thread synchronizerThread;
   private final Thread leadershipThread;
   private final ElectionTimeout electionTimeout = new ElectionTimeout(System::nanoTime);
@@ -135,10 +136,8 @@ public final class ReplicatedStore implements AutoCloseable {
             receiver,
             divergenceCheck);
     Thread.Builder threads = Thread.ofPlatform().daemon();
-    synchronizerThread =
-        threads
-            .name("raft-synchronizer")
-            .unstarted(new MemberSynchronizer(config.memberId(), parts));
+    synchronizer = new MemberSynchronizer(config.memberId(), parts);
+    synchronizerThread = threads.name("raft-synchronizer").unstarted(synchronizer);
     leadershipThread = threads.name("raft-leadership").unstarted(() -> watchLeadership(listener));
   }
 
@@ -238,6 +237,11 @@ public final class ReplicatedStore implements AutoCloseable {
   /** Returns why this member takes no part in elections, or null if it does. */
   public @Nullable RejoinWait findRejoinWait() {
     return guard.findWait();
+  }
+
+  /** Returns the ids of the files that this member needs to join, and has failed to copy. */
+  public List<String> listAwaitedFileIds() {
+    return isJoined() ? List.of() : synchronizer.listUncopiedIds();
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.keymine.server;
 
+import dev.keymine.raft.disk.DurableFiles;
+import java.util.Set;
 import static dev.keymine.testsupport.Conditions.TIMEOUT;
 import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,6 +53,37 @@ class CoordinatorDiskTest {
           .getLeader()
           .restoreBackup(User.ADMIN, new ByteArrayInputStream(backup.toByteArray()));
       assertThat(api.readResult("/jobs/" + jobId)).isEqualTo(EXPECTED_RESULT);
+    }
+  }
+
+  @Test
+  void namesTheJobWhoseResultARejoinWaitsFor() throws Exception {
+    List<String> ids = List.of("coordinator-0", "coordinator-1", "coordinator-2");
+    Path state = directory.resolve("state");
+    try (TestApi api = new TestApi(new TestCluster(directory, 3, 1))) {
+      TestCluster cluster = api.getCluster();
+      createSnapshot(api);
+      ClusterService leader = cluster.getLeader();
+      String jobId = leader.submitJob(User.ADMIN, "table", JobOptions.DEFAULT, null).id();
+      api.awaitCompletion("/jobs/" + jobId);
+      Set<String> fileIds =
+          DurableFiles.listNames(state.resolve(leader.getNodeStatus().id()).resolve("files"));
+      ids.forEach(cluster::stopCoordinator);
+      for (String id : ids.subList(0, 2)) {
+        for (String fileId : fileIds) {
+          // Each read of a link to itself fails with ELOOP.
+          Path file = state.resolve(id).resolve("files").resolve(fileId);
+          Files.deleteIfExists(file);
+          Files.createSymbolicLink(file, file);
+        }
+      }
+      FileUtils.deleteDirectory(state.resolve(ids.getLast()).toFile());
+
+      ids.forEach(cluster::startCoordinator);
+
+      waitUntil(() ->
+          cluster.listServices().getLast().getNodeStatus().rejoinWait() instanceof RejoinWait wait
+              && wait.reason().contains("the result of job " + jobId));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.keymine.raft.model.RejoinWait;
 import dev.keymine.server.config.CoordinatorConfig;
 import dev.keymine.server.membership.WatermarkCheck;
 import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.TermHistory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,26 @@ record LocalCoordinator(
         leader,
         store.isJoined() && leaderUrl != null && loss == null,
         leaderUrl,
-        loss == null ? store.findRejoinWait() : new RejoinWait(List.of(), loss.formatReason()));
+        loss == null ? findRejoinWait() : new RejoinWait(List.of(), loss.formatReason()));
+  }
+
+  private @Nullable RejoinWait findRejoinWait() {
+    RejoinWait wait = store.findRejoinWait();
+    List<String> fileIds = store.listAwaitedFileIds();
+    if (wait != null || fileIds.isEmpty()) {
+      return wait;
+    }
+    String fileId = fileIds.getFirst();
+    String description =
+        state.readJobs(JobTable::listJobs).stream()
+            .filter(job -> job.result() != null && job.result().file().id().equals(fileId))
+            .map(job -> ", the result of job " + job.getId())
+            .findFirst()
+            .orElse("");
+    return new RejoinWait(
+        List.of(),
+        "Coordinator %s waits for a copy of %d file(s), such as %s%s. Its log has the cause. Start the other coordinators, and check every coordinator's disk"
+            .formatted(config.getId(), fileIds.size(), fileId, description));
   }
 
   /** Asks the leader too, since a follower applies a commit up to a second later. */
