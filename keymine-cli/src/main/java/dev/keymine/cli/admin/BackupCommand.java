@@ -26,6 +26,8 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
+import org.apache.commons.io.function.IORunnable;
+import org.apache.commons.io.function.IOSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -62,14 +64,20 @@ public final class BackupCommand {
     @Override
     protected int execute(ApiClient client) throws IOException {
       OutputFile.checkWritable("FILE", file);
+      return reportLostJobs(writeBackup(client));
+    }
+
+    /** Each response is a new backup, so a download that was cut cannot be resumed. */
+    private void repeatCutDownload(IORunnable download, IOSupplier<Boolean> tryDiscard)
+        throws IOException {
       for (int attemptCount = 1; ; attemptCount++) {
         try {
-          return reportLostJobs(writeBackup(client));
+          download.run();
+          return;
         } catch (KeymineException failure) {
-          // Each response is a new backup, so a download that was cut cannot be resumed.
           if (!(failure.getCause() instanceof ChangedResponseException)
-              || !OutputFile.isReplacedAtomically(file)
-              || attemptCount == MAX_ATTEMPT_COUNT) {
+              || attemptCount == MAX_ATTEMPT_COUNT
+              || !tryDiscard.get()) {
             throw failure;
           }
           getEnvironment().printMessage("The download was cut; starting a new backup");
@@ -80,18 +88,31 @@ public final class BackupCommand {
     /** Returns the manifest. */
     private JsonObject writeBackup(ApiClient client) throws IOException {
       List<JsonObject> receivedManifests = new ArrayList<>();
-      OutputFile.writePrivateFile(
-          file,
+      OutputFile.ContentWriter download =
           output -> {
             ManifestRecorder recorder = new ManifestRecorder(output);
             client.downloadResponse(
                 ApiRequest.create("GET", "backup").withParameter("without_uploads", withoutUploads),
                 recorder);
             receivedManifests.add(recorder.getManifest());
-          },
-          newFile ->
-              BackupReplacement.checkReplacement(
-                  file, newFile, readManifest(newFile, "The response")));
+          };
+      if (OutputFile.isReplacedAtomically(file)) {
+        OutputFile.Verifier verifier =
+            newFile ->
+                BackupReplacement.checkReplacement(
+                    file, newFile, readManifest(newFile, "The response"));
+        repeatCutDownload(() -> OutputFile.writePrivateFile(file, download, verifier), () -> true);
+      } else {
+        OutputFile.writePrivateFile(
+            file,
+            pipe -> {
+              try (DeferredOutput output = DeferredOutput.open(pipe)) {
+                repeatCutDownload(() -> download.writeContent(output), output::tryDiscard);
+                output.releaseBytes();
+              }
+            },
+            _ -> {});
+      }
       JsonObject manifest = receivedManifests.getFirst();
       if (OutputFile.isReplacedAtomically(file)) {
         getEnvironment().printLine(describeBackup(manifest));
