@@ -106,11 +106,6 @@ def test_shows_the_keyword_that_declares_a_type(client: keymine.Client) -> None:
     assert client.join(frame, other, ["shipped"], column_types=column_types).result_row_count == 1
 
 
-@pytest.mark.xfail(
-    reason="Known issue X95",
-    raises=pytest.RaisesExc(keymine.KeymineError, match="URI Too Long"),
-    strict=True,
-)
 def test_profiles_many_ordered_columns_with_long_names(client: keymine.Client) -> None:
     answers = pandas.Categorical(STATES, STATES, ordered=True)
     frame = pandas.DataFrame({f"{index}. {'ü' * 65}": answers for index in range(150)})

@@ -226,7 +226,7 @@ def test_refuses_a_file_that_changes_during_its_upload(
     fetch_json = Transport.fetch_json
 
     def overwrite_file(transport: Transport, request: Request) -> JsonObject:
-        if request.body == path:
+        if request.file == path:
             path.write_text("id\n2\n1\n")
         return fetch_json(transport, request)
 

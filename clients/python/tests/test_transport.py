@@ -34,7 +34,13 @@ UNAVAILABLE = format_response(503, {"error": {"code": "unavailable", "message": 
 
 
 @pytest.fixture
-def start_server() -> Iterator[ServerFactory]:
+def received_keys() -> list[str | None]:
+    """The Idempotency-Key of each DELETE."""
+    return []
+
+
+@pytest.fixture
+def start_server(received_keys: list[str | None]) -> Iterator[ServerFactory]:
     """Starts servers that send the bytes for a request's path, and close the connection."""
     servers = []
 
@@ -44,6 +50,7 @@ def start_server() -> Iterator[ServerFactory]:
                 self.wfile.write(respond(self.path))
 
             def do_DELETE(self) -> None:
+                received_keys.append(self.headers["Idempotency-Key"])
                 self.do_GET()
 
         server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
@@ -135,6 +142,19 @@ def test_repeats_a_silent_change_unless_the_leader_works_on_it(
 
     transport = create_transport(start_server(respond), 60)
     assert transport.fetch_json(Request("DELETE", ("jobs", "1"))) == {"id": expected_id}
+
+
+def test_sends_one_idempotency_key_with_all_attempts_of_a_request(
+    start_server: ServerFactory, received_keys: list[str | None]
+) -> None:
+    responses = [b"", UNAVAILABLE, CHUNKED_RESPONSE, CHUNKED_RESPONSE]
+    health = format_response(200, {"leader": True})
+    url = start_server(lambda path: health if path == "/health" else responses.pop(0))
+    transport = create_transport(url, 60)
+    for _ in range(2):
+        transport.fetch_json(Request("DELETE", ("jobs", "1")))
+    assert received_keys[:3] == [received_keys[0]] * 3
+    assert received_keys[3] not in (None, received_keys[0])
 
 
 def test_does_not_count_the_leaders_work_as_retry_time(start_server: ServerFactory) -> None:

@@ -6,7 +6,7 @@ from typing import Any
 from keymine import duckdb_relations
 from keymine.tables import ArrowStream, DuckDbRelation, is_pandas_frame, is_polars_frame
 
-# The declarations are part of an upload's URL, in which a byte can take three characters.
+# The coordinators keep the declarations in memory, with the snapshot and with each of its jobs.
 _MAX_TOTAL_BYTES = 1500
 _UNKNOWN_ORDER = "enum"
 

@@ -38,6 +38,8 @@ ColumnTypes = Mapping[str, str]
 """By column, how conditions, orderings and joins read it: ``{"day": "date:dd.MM.yy"}``."""
 
 _SOURCE_SCHEMES = ("s3://", "iceberg://")
+_MAX_URL_OPTIONS_BYTES = 2000
+"""A byte can take three characters of a URL, of which proxies commonly allow 8,192."""
 _RIGHT_TABLE = "right"
 _POLL_MILLIS = 30_000
 _ACTIVE_STATES = ("queued", "running", "held")
@@ -347,11 +349,17 @@ class Client:
             "file_name": path.name,
             "size_bytes": before.st_size,
             "expires_millis": _convert_to_millis("expires", expires),
-            "options": json.dumps(options),
             "request_id": uuid.uuid4().hex,
         }
-        self._transport.fetch_json(Request("POST", ("uploads",), query | {"dry_run": "true"}))
-        response = self._transport.fetch_json(Request("POST", ("uploads",), query, path))
+        options_json = json.dumps(options)
+        body = None
+        if len(options_json) <= _MAX_URL_OPTIONS_BYTES:
+            query["options"] = options_json
+        else:
+            query["options_bytes"] = len(options_json)
+            body = dict(options)
+        self._transport.fetch_json(Request("POST", ("uploads",), query | {"dry_run": "true"}, body))
+        response = self._transport.fetch_json(Request("POST", ("uploads",), query, body, path))
         snapshot = Snapshot(name, response["id"])
         after = path.stat()
         if (after.st_mtime_ns, after.st_size) != (before.st_mtime_ns, before.st_size):
@@ -367,8 +375,10 @@ class Client:
         except BaseException:
             # The cluster finishes an interrupted scan, and the repeated request waits for that.
             with contextlib.suppress(KeymineError):
-                snapshot = self.create_snapshot(name, url, expect_shards="any", request_id=name)
-                self.delete_snapshot(snapshot)
+                self.create_snapshot(name, url, expect_shards="any", request_id=name)
+            # Also if the table has changed since the scan, for which the repetition is refused.
+            with contextlib.suppress(KeymineError):
+                self._delete_if_exists(Request("DELETE", ("snapshots", name)))
             raise
 
     def _run_job(

@@ -12,7 +12,7 @@ import uuid
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, BinaryIO, TypeVar
 from urllib.parse import quote, urlencode, urlsplit
 
 from keymine.config import ClientConfig, normalize_url
@@ -27,7 +27,7 @@ _FIRST_GET_TIMEOUT_SECONDS = 90.0
 """Exceeds the longest poll. A download can take longer to start, so each expiry extends it."""
 _GET_TIMEOUT_FACTOR = 4
 _LOST_ATTEMPT_SECONDS = 30.0
-"""How long the leader may not know of a request that changes something, and was sent whole."""
+"""How long the leader may not know of a change of which no further byte is sent."""
 _RETRY_DELAY_SECONDS = 0.1
 _BLOCK_BYTES = 1 << 18
 _MAX_TIMEOUT_RESTART_COUNT = 3
@@ -41,7 +41,12 @@ class Request:
     method: str
     segments: tuple[str, ...]
     query: Mapping[str, object] = field(default_factory=dict)
-    body: JsonObject | Path | None = None
+    body: JsonObject | None = None
+    file: Path | None = None
+    """Is sent after ``body``."""
+
+    def encode_body(self) -> bytes:
+        return b"" if self.body is None else json.dumps(self.body).encode()
 
     def format_target(self) -> str:
         path = "/".join(quote(segment, safe="") for segment in self.segments)
@@ -94,11 +99,14 @@ class Transport:
         restart_count = 0
         # A repeated scan reads its files again, so only the probes limit other methods.
         timeout = _FIRST_GET_TIMEOUT_SECONDS if request.method == "GET" else None
+        headers = {"Authorization": f"Bearer {self._config.token}"}
+        if request.method != "GET":
+            headers["Idempotency-Key"] = uuid.uuid4().hex
         while True:
             url = self._leader_url
             confirmed = threading.Event()
             try:
-                return self._attempt_request(url, request, read_body, confirmed, timeout)
+                return self._attempt_request(url, request, headers, read_body, confirmed, timeout)
             except ssl.SSLCertVerificationError as error:
                 message = f"The certificate of {url} is not trusted; check ca_certificate"
                 raise KeymineError("unauthenticated", message) from error
@@ -124,31 +132,30 @@ class Transport:
         self,
         url: str,
         request: Request,
+        request_headers: dict[str, str],
         read_body: Callable[[http.client.HTTPResponse], T],
         confirmed: threading.Event,
         timeout: float | None,
     ) -> T:
-        headers = {"Authorization": f"Bearer {self._config.token}"}
         attempt_headers = {} if timeout else {"Keymine-Attempt-Id": uuid.uuid4().hex}
-        sent = threading.Event()
+        headers = request_headers | attempt_headers
+        progress = threading.Event()
         with contextlib.ExitStack() as resources:
-            body: Any = None
-            if isinstance(request.body, Path):
-                body = resources.enter_context(request.body.open("rb"))
+            content = request.encode_body()
+            body: bytes | Iterator[bytes] | None = content or None
+            if request.file is not None:
+                file = resources.enter_context(request.file.open("rb"))
+                body = _read_blocks(content, file, progress)
                 headers["Content-Type"] = "application/octet-stream"
-                headers["Content-Length"] = str(request.body.stat().st_size)
-            elif request.body is not None:
-                body = json.dumps(request.body)
+                headers["Content-Length"] = str(len(content) + request.file.stat().st_size)
+            elif content:
                 headers["Content-Type"] = "application/json"
             connection = resources.enter_context(self._open_connection(url))
             connection.sock.settimeout(timeout)
             resources.enter_context(
-                self._monitor_leader(url, connection.sock, attempt_headers, sent, confirmed)
+                self._monitor_leader(url, connection.sock, attempt_headers, progress, confirmed)
             )
-            connection.request(
-                request.method, request.format_target(), body, {**headers, **attempt_headers}
-            )
-            sent.set()
+            connection.request(request.method, request.format_target(), body, headers)
             response = connection.getresponse()
             # http.client takes the end of the stream for the end of the header, and of the body.
             if response.length is None and not response.chunked:
@@ -167,13 +174,13 @@ class Transport:
         url: str,
         request_socket: socket.socket,
         attempt_headers: dict[str, str],
-        sent: threading.Event,
+        progress: threading.Event,
         confirmed: threading.Event,
     ) -> Iterator[None]:
         """Shuts ``request_socket`` down once ``url`` stops confirming that it is the leader.
 
-        It does so too if the leader does not know of an attempt that is ``sent``, whose connection
-        must then be silent. Sets ``confirmed`` at the leader's first confirmation.
+        It does so too if the leader does not know of an attempt without ``progress``, whose
+        connection must then be silent. Sets ``confirmed`` at the leader's first confirmation.
         """
         finished = threading.Event()
 
@@ -181,7 +188,8 @@ class Transport:
             active_time = time.monotonic()
             while not finished.wait(_PROBE_INTERVAL_SECONDS):
                 is_leader, may_be_active = self._fetch_health(url, attempt_headers)
-                if may_be_active or not sent.is_set():
+                if may_be_active or progress.is_set():
+                    progress.clear()
                     active_time = time.monotonic()
                 if not is_leader or time.monotonic() - active_time > _LOST_ATTEMPT_SECONDS:
                     with contextlib.suppress(OSError):
@@ -215,10 +223,16 @@ class Transport:
             else http.client.HTTPConnection(address.netloc)
         )
         connection.timeout = _PROBE_TIMEOUT_SECONDS
-        connection.blocksize = _BLOCK_BYTES
         with contextlib.closing(connection):
             connection.connect()
             yield connection
+
+
+def _read_blocks(prefix: bytes, file: BinaryIO, progress: threading.Event) -> Iterator[bytes]:
+    yield prefix
+    while block := file.read(_BLOCK_BYTES):
+        progress.set()
+        yield block
 
 
 def _read_error(response: http.client.HTTPResponse) -> Exception:

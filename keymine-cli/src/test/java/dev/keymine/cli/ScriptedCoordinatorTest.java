@@ -9,7 +9,6 @@ import dev.keymine.api.cluster.BackupEntries;
 import dev.keymine.client.ClientConfig;
 import dev.keymine.common.Futures;
 import dev.keymine.testsupport.Conditions;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -87,15 +86,19 @@ class ScriptedCoordinatorTest {
     assertBackupEquals(backup);
   }
 
-  /** A repeated change could undo another user's later one. */
   @Test
-  void endsAChangeWhoseConnectionIsSilentOnceTheLeaderHasFinishedIt() throws IOException {
+  void repeatsAChangeWhoseConnectionIsSilentOnceTheLeaderHasFinishedIt() throws IOException {
+    Set<String> idempotencyKeys = ConcurrentHashMap.newKeySet();
     startCoordinator(
         "coordinator-0",
         exchange -> {
-          requestCount.incrementAndGet();
-          activeAttemptIds.add(exchange.getRequestHeaders().getFirst("Keymine-Attempt-Id"));
-          Futures.await(testEnd);
+          idempotencyKeys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+          if (requestCount.incrementAndGet() == 1) {
+            activeAttemptIds.add(exchange.getRequestHeaders().getFirst("Keymine-Attempt-Id"));
+            Futures.await(testEnd);
+          } else {
+            sendJson(exchange, 200, "{}");
+          }
         });
     FutureTask<CommandResult> command = new FutureTask<>(() -> runCommand("user", "revoke", "ana"));
     Thread.startVirtualThread(command);
@@ -104,8 +107,9 @@ class ScriptedCoordinatorTest {
     activeAttemptIds.clear();
 
     assertThat(Conditions.pollCondition(command::isDone, LOST_ATTEMPT_TIMEOUT)).isTrue();
-    assertThat(Futures.await(command).toString()).contains("may or may not have been executed");
-    assertThat(requestCount).hasValue(1);
+    Futures.await(command).assertSuccess();
+    assertThat(requestCount).hasValue(2);
+    assertThat(idempotencyKeys).hasSize(1);
   }
 
   @Test
@@ -134,7 +138,6 @@ class ScriptedCoordinatorTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "X27", message = "the resumed download differs")
   void startsABackupIntoAPipeAgainAfterItsDownloadWasCut() throws Exception {
     byte[] laterBackup = createBackup(2);
     startCoordinatorWithCutDownload(laterBackup);

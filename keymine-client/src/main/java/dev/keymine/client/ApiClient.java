@@ -13,6 +13,7 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLHandshakeException;
@@ -46,8 +47,7 @@ public final class ApiClient {
   }
 
   /** An attempt that another attempt may correct. */
-  private record Failure(
-      Cause cause, String message, boolean possiblyExecuted, @Nullable String leaderUrl) {}
+  private record Failure(Cause cause, String message, @Nullable String leaderUrl) {}
 
   /**
    * Creates a client without contacting a coordinator.
@@ -120,7 +120,7 @@ public final class ApiClient {
    */
   private void execute(
       ApiRequest request, boolean streamed, BodyReader reader, LongSupplier progress) {
-    boolean possiblyExecuted = false;
+    String idempotencyKey = request.method().equals("GET") ? null : UUID.randomUUID().toString();
     boolean warned = false;
     long firstFailureNanos = 0;
     long lastProgress = -1;
@@ -128,21 +128,12 @@ public final class ApiClient {
     int retryIndex = 0;
     int restartCount = 0;
     for (int attemptIndex = 0; ; attemptIndex++) {
-      Failure failure;
-      try {
-        failure = attemptRequest(coordinators.get(coordinatorIndex), request, streamed, reader);
-      } catch (KeymineException refusal) {
-        if (possiblyExecuted
-            && request.method().equals("DELETE")
-            && refusal.getCode() == ErrorCode.NOT_FOUND) {
-          return;
-        }
-        throw refusal;
-      }
+      Failure failure =
+          attemptRequest(
+              coordinators.get(coordinatorIndex), request, idempotencyKey, streamed, reader);
       if (failure == null) {
         return;
       }
-      possiblyExecuted |= failure.possiblyExecuted();
 
       if (progress.getAsLong() > lastProgress
           || (connector.wasLeaderConfirmed() && restartCount++ < MAX_TIMEOUT_RESTART_COUNT)) {
@@ -185,9 +176,14 @@ public final class ApiClient {
 
   /** Returns null on success, and throws a failure that no retry can correct. */
   private @Nullable Failure attemptRequest(
-      String url, ApiRequest request, boolean streamed, BodyReader reader) {
+      String url,
+      ApiRequest request,
+      @Nullable String idempotencyKey,
+      boolean streamed,
+      BodyReader reader) {
     try {
-      CoordinatorConnector.Response response = connector.sendRequest(url, request, streamed);
+      CoordinatorConnector.Response response =
+          connector.sendRequest(url, request, idempotencyKey, streamed);
       try (InputStream body = response.body()) {
         if (response.status() != HttpURLConnection.HTTP_OK
             && response.status() != HttpURLConnection.HTTP_NO_CONTENT) {
@@ -197,8 +193,7 @@ public final class ApiClient {
       }
       return null;
     } catch (IOException failure) {
-      boolean connected = !(failure instanceof CoordinatorConnector.NotSentException);
-      if (failure.getCause() instanceof SSLHandshakeException handshake
+      if (failure instanceof SSLHandshakeException handshake
           && handshake.getCause() instanceof CertificateException) {
         throw new KeymineException(
             ErrorCode.UNAUTHENTICATED,
@@ -209,7 +204,6 @@ public final class ApiClient {
       return new Failure(
           Cause.UNREACHABLE,
           "Cannot reach " + url + " (" + failure.getMessage() + ")",
-          connected,
           failure instanceof CoordinatorConnector.LeaderLostException lost ? lost.leaderUrl : null);
     }
   }
@@ -223,7 +217,7 @@ public final class ApiClient {
     }
     if (!"application/json".equals(response.contentType())) {
       return new Failure(
-          Cause.UNREACHABLE, url + " answered HTTP status " + response.status(), true, null);
+          Cause.UNREACHABLE, url + " answered HTTP status " + response.status(), null);
     }
     JsonObject error = JsonObject.parse(response.body().readAllBytes()).getObject("error");
     String message = error.getString("message");
@@ -232,9 +226,8 @@ public final class ApiClient {
           new Failure(
               error.hasValue("leader_url") ? Cause.REDIRECTED : Cause.NO_LEADER,
               message,
-              false,
               error.findString("leader_url"));
-      case "unavailable", "cancelled" -> new Failure(Cause.REFUSED_BY_LEADER, message, true, null);
+      case "unavailable", "cancelled" -> new Failure(Cause.REFUSED_BY_LEADER, message, null);
       default -> throw new KeymineException(error.getEnum("code", ErrorCode.INTERNAL), message);
     };
   }

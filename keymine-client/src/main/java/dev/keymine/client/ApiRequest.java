@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A request under {@code /api/v1}. It is repeated after an attempt with an unknown outcome.
  *
  * @param target the encoded path and query
- * @param file is streamed as the body, in place of {@code body}
+ * @param file is streamed as the body, after {@code body} if there is one
  */
 public record ApiRequest(
     String method, String target, @Nullable JsonObject body, @Nullable Path file) {
@@ -49,7 +49,7 @@ public record ApiRequest(
   }
 
   public ApiRequest withFile(Path newFile) {
-    return new ApiRequest(method, target, null, newFile);
+    return new ApiRequest(method, target, body, newFile);
   }
 
   /** Sets a body that is idempotent by its {@code request_id}, which is generated if null. */

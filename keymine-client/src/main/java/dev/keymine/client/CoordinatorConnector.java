@@ -1,10 +1,8 @@
 package dev.keymine.client;
 
 import dev.keymine.client.json.JsonObject;
-import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.security.NodeCredentials;
-import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -13,6 +11,8 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +50,7 @@ final class CoordinatorConnector {
 
   private static final int GET_TIMEOUT_FACTOR = 4;
 
-  /** How long the leader may not know of a request that changes something, and was sent whole. */
+  /** How long the leader may not know of a change of which no further byte is sent. */
   private static final Duration LOST_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final String ATTEMPT_ID_HEADER = "Keymine-Attempt-Id";
@@ -63,15 +63,6 @@ final class CoordinatorConnector {
 
   /** A response. The body is empty if there is none. */
   record Response(int status, @Nullable String contentType, InputStream body) {}
-
-  /** A failure to connect, after which the request has certainly not been executed. */
-  static final class NotSentException extends IOException {
-    private static final long serialVersionUID = 1L;
-
-    NotSentException(IOException cause) {
-      super(cause.getMessage(), cause);
-    }
-  }
 
   /** An abandoned request, whose coordinator is not the leader or does not answer. */
   static final class LeaderLostException extends IOException {
@@ -91,17 +82,17 @@ final class CoordinatorConnector {
     /** Null for a GET. */
     final @Nullable String id;
 
-    /** A proxy may forward a body only once it is whole. */
-    volatile boolean isSent;
+    final @Nullable String idempotencyKey;
 
-    /** The last time at which the leader may have been working on it. */
+    /**
+     * The last time at which the leader may have been working on it, or a part was sent: a proxy
+     * may forward a body only once it is whole.
+     */
     volatile long activeNanos = System.nanoTime();
 
-    Attempt(ApiRequest request) {
-      id =
-          request.method().equals("GET")
-              ? null
-              : Long.toHexString(ThreadLocalRandom.current().nextLong());
+    Attempt(@Nullable String idempotencyKey) {
+      this.idempotencyKey = idempotencyKey;
+      id = idempotencyKey == null ? null : Long.toHexString(ThreadLocalRandom.current().nextLong());
     }
 
     void addHeader(HttpURLConnection connection) {
@@ -112,7 +103,7 @@ final class CoordinatorConnector {
 
     /** A coordinator of an earlier release does not send the header. */
     void recordProbe(HttpURLConnection probe) {
-      if (!isSent || !"false".equals(probe.getHeaderField(ATTEMPT_ACTIVE_HEADER))) {
+      if (!"false".equals(probe.getHeaderField(ATTEMPT_ACTIVE_HEADER))) {
         activeNanos = System.nanoTime();
       }
     }
@@ -129,16 +120,18 @@ final class CoordinatorConnector {
   /**
    * Sends the request. It waits as long as the coordinator says that it is the leader, so a scan
    * may take any time, while a paused or partitioned coordinator is abandoned within seconds. If
-   * only its own connection is silent, a GET times out. Any other request throws {@code
-   * UNAVAILABLE} once the leader is not working on it, since a late repetition could undo another
-   * user's change.
+   * only its own connection is silent, a GET times out, and any other request fails once the leader
+   * is not working on it.
    *
+   * @param idempotencyKey the same for all attempts of a request; null for a GET
    * @param streamed whether to return once the header has arrived, and not the whole body
    */
-  Response sendRequest(String baseUrl, ApiRequest request, boolean streamed) throws IOException {
+  Response sendRequest(
+      String baseUrl, ApiRequest request, @Nullable String idempotencyKey, boolean streamed)
+      throws IOException {
     leaderConfirmed = false;
     int timeoutMillis = request.method().equals("GET") ? getTimeoutMillis : 0;
-    Attempt attempt = new Attempt(request);
+    Attempt attempt = new Attempt(idempotencyKey);
     FutureTask<Response> response =
         new FutureTask<>(
             () -> exchangeMessages(baseUrl, request, attempt, streamed, timeoutMillis));
@@ -153,10 +146,8 @@ final class CoordinatorConnector {
             throw new LeaderLostException(leaderUrl);
           }
           if (attempt.isLost() && response.cancel(true)) {
-            throw new KeymineException(
-                ErrorCode.UNAVAILABLE,
-                "The connection to %s has been silent for %d s. The request may or may not have been executed"
-                    .formatted(baseUrl, LOST_ATTEMPT_TIMEOUT.toSeconds()));
+            throw new IOException(
+                "the connection has been silent for " + LOST_ATTEMPT_TIMEOUT.toSeconds() + " s");
           }
           leaderConfirmed |= !response.isDone();
         }
@@ -191,39 +182,37 @@ final class CoordinatorConnector {
     connection.setRequestMethod(request.method());
     connection.setRequestProperty("Authorization", "Bearer " + config.token());
     attempt.addHeader(connection);
-    byte[] requestBody =
-        request.body() == null ? null : request.body().format().getBytes(StandardCharsets.UTF_8);
-    if (requestBody != null) {
-      connection.setRequestProperty("Content-Type", "application/json");
-      connection.setDoOutput(true);
-      // Streaming mode also turns off HttpURLConnection's own silent retry.
-      connection.setFixedLengthStreamingMode(requestBody.length);
-    } else if (request.file() != null) {
-      connection.setRequestProperty("Content-Type", "application/octet-stream");
-      connection.setDoOutput(true);
-      connection.setFixedLengthStreamingMode(Files.size(request.file()));
+    if (attempt.idempotencyKey != null) {
+      connection.setRequestProperty("Idempotency-Key", attempt.idempotencyKey);
     }
-    try {
-      connection.connect();
-    } catch (IOException failure) {
-      throw new NotSentException(failure);
+    byte[] json =
+        request.body() == null
+            ? new byte[0]
+            : request.body().format().getBytes(StandardCharsets.UTF_8);
+    if (request.body() != null || request.file() != null) {
+      connection.setRequestProperty(
+          "Content-Type", request.file() == null ? "application/json" : "application/octet-stream");
+      connection.setDoOutput(true);
+      connection.setFixedLengthStreamingMode(
+          json.length + (request.file() == null ? 0 : Files.size(request.file())));
     }
+    connection.connect();
     if (Thread.currentThread().isInterrupted()) {
       // The attempt was abandoned during the TLS handshake, and must not be executed late.
       connection.disconnect();
       throw new SocketTimeoutException("abandoned");
     }
-    if (requestBody != null) {
+    if (connection.getDoOutput()) {
       try (OutputStream output = connection.getOutputStream()) {
-        output.write(requestBody);
-      }
-    } else if (request.file() != null) {
-      try (OutputStream output =
-          new BufferedOutputStream(connection.getOutputStream(), UPLOAD_BUFFER_BYTES)) {
-        Files.copy(request.file(), output);
+        output.write(json);
+        if (request.file() != null) {
+          sendFile(request.file(), output, attempt);
+        }
+      } catch (IOException failure) {
+        connection.disconnect();
+        throw failure;
       }
     }
-    attempt.isSent = true;
     int status = connection.getResponseCode();
     if (status != HttpURLConnection.HTTP_NO_CONTENT
         && connection.getContentLengthLong() < 0
@@ -247,6 +236,17 @@ final class CoordinatorConnector {
     try (body) {
       byte[] content = body.readAllBytes();
       return new Response(status, connection.getContentType(), new ByteArrayInputStream(content));
+    }
+  }
+
+  /** Ends once the attempt is abandoned, since an interrupt closes the channel. */
+  private static void sendFile(Path file, OutputStream output, Attempt attempt) throws IOException {
+    try (FileChannel input = FileChannel.open(file)) {
+      ByteBuffer buffer = ByteBuffer.allocate(UPLOAD_BUFFER_BYTES);
+      while (input.read(buffer.clear()) >= 0) {
+        output.write(buffer.array(), 0, buffer.position());
+        attempt.activeNanos = System.nanoTime();
+      }
     }
   }
 

@@ -4,12 +4,16 @@ import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.SnapshotJson;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot requests that several commands share. */
 public record RemoteSnapshots(ApiClient client) {
+  /** A byte can take three characters of a URL, of which proxies commonly allow 8,192. */
+  private static final int MAX_URL_OPTIONS_BYTES = 2000;
+
   public JsonObject createSnapshot(
       SnapshotDefinition definition, List<String> readers, @Nullable String requestId) {
     JsonObject body = SnapshotJson.encodeDefinition(definition).set("readers", readers);
@@ -35,12 +39,14 @@ public record RemoteSnapshots(ApiClient client) {
             .withParameter("file_name", upload.fileName())
             .withParameter("size_bytes", upload.sizeBytes())
             .withParameter("expires_millis", upload.lifetimeMillis())
-            .withParameter(
-                "options",
-                SnapshotJson.encodeInputOptions(upload.inputOptions())
-                    .set("readers", upload.readers())
-                    .format())
             .withParameter("request_id", upload.requestId());
+    JsonObject options =
+        SnapshotJson.encodeInputOptions(upload.inputOptions()).set("readers", upload.readers());
+    int optionsBytes = options.format().getBytes(StandardCharsets.UTF_8).length;
+    request =
+        optionsBytes <= MAX_URL_OPTIONS_BYTES
+            ? request.withParameter("options", options.format())
+            : request.withParameter("options_bytes", optionsBytes).withBody(options);
     client.send(request.withParameter("dry_run", true));
     return client.send(request.withFile(file));
   }

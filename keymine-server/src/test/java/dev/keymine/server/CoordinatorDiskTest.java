@@ -1,7 +1,5 @@
 package dev.keymine.server;
 
-import dev.keymine.raft.disk.DurableFiles;
-import java.util.Set;
 import static dev.keymine.testsupport.Conditions.TIMEOUT;
 import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.cluster.User;
 import dev.keymine.common.Futures;
+import dev.keymine.raft.disk.DurableFiles;
 import dev.keymine.raft.model.RejoinWait;
 import dev.keymine.server.service.ClusterService;
 import java.io.ByteArrayInputStream;
@@ -17,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.FileUtils;

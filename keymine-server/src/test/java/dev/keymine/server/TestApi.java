@@ -38,6 +38,10 @@ final class TestApi implements AutoCloseable {
     server = startServer(cluster);
   }
 
+  int getPort() {
+    return server.getPort();
+  }
+
   TestCluster getCluster() {
     return cluster;
   }

@@ -40,6 +40,7 @@ public final class TestCluster implements AutoCloseable {
   private final Map<String, CoordinatorNode> coordinators = new TreeMap<>();
   private final Map<String, WorkerNode> workers = new TreeMap<>();
   private volatile JobRunner runner = DiscoveryJob::runJob;
+  private long uploadQuotaBytes = CoordinatorConfig.DEFAULT_UPLOAD_QUOTA_BYTES;
 
   public TestCluster(Path directory, int coordinatorCount, int workerCount) throws IOException {
     this(directory, coordinatorCount, workerCount, Runtime.getRuntime().maxMemory());
@@ -68,6 +69,11 @@ public final class TestCluster implements AutoCloseable {
   /** Replaces the work of the drivers that start from now on. */
   public void setRunner(JobRunner next) {
     runner = next;
+  }
+
+  /** Takes effect at the next start of each coordinator. */
+  void setUploadQuota(long quotaBytes) {
+    uploadQuotaBytes = quotaBytes;
   }
 
   public String getAdminToken() {
@@ -108,7 +114,7 @@ public final class TestCluster implements AutoCloseable {
             directory.resolve("state").resolve(id),
             new InetSocketAddress(LOOPBACK, 0),
             members,
-            CoordinatorConfig.DEFAULT_UPLOAD_QUOTA_BYTES,
+            uploadQuotaBytes,
             heapBytes);
     coordinators.put(
         id,

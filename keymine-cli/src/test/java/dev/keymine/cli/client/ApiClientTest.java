@@ -22,7 +22,6 @@ import dev.keymine.rpc.security.NodeIdentity;
 import dev.keymine.server.http.ApiServer;
 import dev.keymine.server.service.ClusterService;
 import dev.keymine.testsupport.Conditions;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -110,15 +109,6 @@ class ApiClientTest {
         .isZero();
     assertThat(requestBodies).hasSize(2).containsOnly(requestBodies.getFirst());
     assertThat(requestBodies.getFirst()).containsPattern("\"token\":\"[0-9a-f]{64}\"");
-  }
-
-  @Test
-  void acceptsNotFoundOnlyAfterADeleteWithUnknownOutcome() throws IOException {
-    String uncertain = startServer(exchange -> sendError(exchange, 503, "unavailable", null));
-    String leader = startServer(exchange -> sendError(exchange, 404, "not_found", null));
-    ApiRequest request = ApiRequest.create("DELETE", "jobs", "1");
-    assertThat(createClient(uncertain, leader).send(request)).isEmpty();
-    assertThatThrownBy(() -> createClient(leader).send(request)).hasMessage("not_found");
   }
 
   @Test
@@ -328,25 +318,52 @@ class ApiClientTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "X91", message = "KeymineException: not_found")
-  void acceptsNotFoundAfterTheResponseToADeleteWasLost() throws IOException {
-    AtomicInteger deleteCount = new AtomicInteger();
+  void sendsOneIdempotencyKeyWithAllAttemptsOfARequest() throws IOException {
+    List<String> keys = new CopyOnWriteArrayList<>();
     String leader =
         startServer(exchange -> {
           if (exchange.getRequestURI().getPath().equals("/health")) {
             sendJson(exchange, 200, "{\"leader\":true}");
-          } else if (deleteCount.incrementAndGet() == 1) {
-            exchange.close();
-          } else {
-            sendError(exchange, 404, "not_found", null);
+            return;
+          }
+          keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+          switch (keys.size()) {
+            case 1 -> exchange.close();
+            case 2 -> sendError(exchange, 503, "unavailable", null);
+            default -> sendError(exchange, 404, "not_found", null);
           }
         });
-    assertThat(createClient(leader).send(ApiRequest.create("DELETE", "jobs", "1"))).isEmpty();
+    ApiClient client = createClient(leader);
+
+    for (int i = 0; i < 2; i++) {
+      assertThatThrownBy(() -> client.send(ApiRequest.create("DELETE", "jobs", "1")))
+          .hasMessage("not_found");
+    }
+
+    assertThat(keys).hasSize(4).doesNotContainNull();
+    assertThat(keys.subList(0, 3)).containsOnly(keys.getFirst()).doesNotContain(keys.getLast());
+  }
+
+  @Test
+  void stopsSendingAFileToACoordinatorThatItHasAbandoned(@TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("table.csv");
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      content.setLength(64 << 20);
+    }
+    try (ServerSocket paused = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      String leader = startServer(exchange -> sendJson(exchange, 200, "{\"leader\":true}"));
+      createClient("http://127.0.0.1:" + paused.getLocalPort(), leader)
+          .send(ApiRequest.create("POST", "uploads").withFile(file));
+
+      try (Socket resumed = paused.accept()) {
+        assertThat(resumed.getInputStream().readNBytes(64 << 20).length).isLessThan(64 << 20);
+      }
+    }
   }
 
   /** The archive exceeds the socket buffers, so the client still writes when it is refused. */
   @Test
-  @ExpectedFailure(bug = "X104", message = "Cannot reach")
   void reportsAnErrorInTheMiddleOfARestore(@TempDir Path directory) throws IOException {
     Path archive = directory.resolve("backup.zip");
     try (RandomAccessFile file = new RandomAccessFile(archive.toFile(), "rw")) {

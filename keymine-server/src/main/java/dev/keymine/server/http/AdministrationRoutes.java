@@ -16,11 +16,15 @@ record AdministrationRoutes(ClusterService service) {
   List<Route> listRoutes() {
     return List.of(
         Route.create("GET", "/workers", this::listWorkers),
-        Route.create("DELETE", "/workers/{id}", this::removeWorker),
-        Route.create("PUT", "/workers/{id}/drain", exchange -> setDraining(exchange, true)),
-        Route.create("DELETE", "/workers/{id}/drain", exchange -> setDraining(exchange, false)),
+        Route.create("DELETE", "/workers/{id}", this::removeWorker)
+            .withReplay(Route.Replay.NO_CONTENT),
+        Route.create("PUT", "/workers/{id}/drain", exchange -> setDraining(exchange, true))
+            .withReplay(Route.Replay.NO_CONTENT),
+        Route.create("DELETE", "/workers/{id}/drain", exchange -> setDraining(exchange, false))
+            .withReplay(Route.Replay.NO_CONTENT),
         Route.create("GET", "/cluster/size", this::getClusterSize),
-        Route.create("PUT", "/cluster/size", this::setClusterSize),
+        Route.create("PUT", "/cluster/size", this::setClusterSize)
+            .withReplay(Route.Replay.NO_CONTENT),
         Route.create("GET", "/cluster/time", this::getClusterTime, "age_millis"),
         Route.create("GET", "/coordinators", this::listCoordinators),
         new Route(
@@ -114,7 +118,7 @@ record AdministrationRoutes(ClusterService service) {
   }
 
   private void restoreBackup(Exchange exchange) {
-    service.restoreBackup(exchange.getCaller(), exchange.openBody());
+    service.restoreBackup(exchange.getCaller(), exchange.openFile());
     exchange.sendNoContent();
   }
 }

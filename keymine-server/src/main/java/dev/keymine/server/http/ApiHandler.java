@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -189,21 +190,41 @@ final class ApiHandler extends Handler.Abstract {
     boolean isLink =
         route.method().equals("GET")
             && target.matches(".*[?&]" + DownloadLinks.TICKET_PARAMETER + "=\\w+");
-    User user =
-        switch (route.access()) {
-          case PUBLIC -> null;
-          case LOCAL_TOKEN -> service.authenticateLocally(getToken(request));
-          case TOKEN ->
-              service.authenticate(isLink ? downloadLinks.redeemLink(target) : getToken(request));
-        };
+    IdempotentRequest idempotent =
+        IdempotentRequest.find(service, route, request, () -> getToken(request));
     List<String> parameterNames = new ArrayList<>(route.queryParameters());
     if (isLink) {
       parameterNames.add(DownloadLinks.TICKET_PARAMETER);
     }
+    User user;
+    try {
+      user =
+          switch (route.access()) {
+            case PUBLIC -> null;
+            case LOCAL_TOKEN -> service.authenticateLocally(getToken(request));
+            case TOKEN ->
+                service.authenticate(isLink ? downloadLinks.redeemLink(target) : getToken(request));
+          };
+    } catch (KeymineException refusal) {
+      // An earlier attempt may have revoked or replaced its own token.
+      if (refusal.getCode() == ErrorCode.UNAUTHENTICATED
+          && idempotent != null
+          && idempotent.tryReplay(
+              new Exchange(
+                  request,
+                  response,
+                  null,
+                  pathVariable,
+                  QueryParameters.parse(request, parameterNames)))) {
+        return;
+      }
+      throw refusal;
+    }
+    Route.Action action = Objects.requireNonNullElse(idempotent, route.action());
     QueryParameters query = QueryParameters.parse(request, parameterNames);
     Exchange exchange = new Exchange(request, response, user, pathVariable, query);
     if (user == null) {
-      route.action().execute(exchange);
+      action.execute(exchange);
     } else if (!isLongPoll(request)
         && getServer().getThreadPool().isLowOnThreads()
         && limiter.countRequests(user.name()) >= MAX_REQUESTS_PER_USER_UNDER_LOAD) {
@@ -212,9 +233,9 @@ final class ApiHandler extends Handler.Abstract {
           ErrorCode.UNAVAILABLE,
           "The coordinator has too many requests in progress; retry");
     } else if (exchange.mayHaveLargeBody()) {
-      limiter.execute(admitted -> largeBodyLimiter.execute(route.action(), admitted), exchange);
+      limiter.execute(admitted -> largeBodyLimiter.execute(action, admitted), exchange);
     } else {
-      limiter.execute(route.action(), exchange);
+      limiter.execute(action, exchange);
     }
   }
 
@@ -259,10 +280,16 @@ final class ApiHandler extends Handler.Abstract {
     if (error.status() == HttpStatus.UNAUTHORIZED_401) {
       headers.put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
     }
-    if (!request.consumeAvailable()) {
+    Callback afterResponse = callback;
+    if (Exchange.hasOpenedFile(request)) {
+      // Most clients read no response until they have sent the whole request.
+      Callback afterBody = Callback.from(callback::succeeded, _ -> callback.succeeded());
+      afterResponse =
+          Callback.from(() -> Content.Source.consumeAll(request, afterBody), callback::failed);
+    } else if (!request.consumeAvailable()) {
       // The unread rest of the request body makes the connection unusable for another request.
       headers.put(HttpHeader.CONNECTION, "close");
     }
-    response.write(true, StandardCharsets.UTF_8.encode(error.body().format()), callback);
+    response.write(true, StandardCharsets.UTF_8.encode(error.body().format()), afterResponse);
   }
 }

@@ -11,8 +11,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.HttpVersion;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A routed request and its response.
  *
- * @param user null on a public route
+ * @param user null on a public route, and in a replay for a token that has ended
  */
 record Exchange(
     Request request,
@@ -37,6 +37,7 @@ record Exchange(
   static final String JSON_TYPE = "application/json";
 
   private static final int MAX_SMALL_BODY_BYTES = 16 << 10;
+  private static final String FILE_ATTRIBUTE = "keymine.file";
 
   /** Serializes the parsing of large bodies, whose objects take up to 30 times their size. */
   private static final Object LARGE_BODY_LOCK = new Object();
@@ -67,7 +68,10 @@ record Exchange(
   }
 
   User getCaller() {
-    return Objects.requireNonNull(user);
+    if (user == null) {
+      throw new KeymineException(ErrorCode.UNAUTHENTICATED, "The token is unknown or revoked");
+    }
+    return user;
   }
 
   /** Returns true also for a body of unknown length. */
@@ -76,9 +80,25 @@ record Exchange(
         || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
   }
 
-  /** Returns a body of any size. */
-  InputStream openBody() {
-    return Content.Source.asInputStream(request);
+  /** Returns a body of any size. After an error response, the rest of it is read and discarded. */
+  InputStream openFile() {
+    request.setAttribute(FILE_ATTRIBUTE, true);
+    return openBody();
+  }
+
+  static boolean hasOpenedFile(Request request) {
+    return request.getAttribute(FILE_ATTRIBUTE) != null;
+  }
+
+  /** Its reads throw {@code UNAVAILABLE} if the connection is cut or stalls. */
+  private InputStream openBody() {
+    return new ProxyInputStream(Content.Source.asInputStream(request)) {
+      @Override
+      protected void handleIOException(IOException failure) {
+        throw new KeymineException(
+            ErrorCode.UNAVAILABLE, "The request body is incomplete; retry", failure);
+      }
+    };
   }
 
   /**
@@ -100,27 +120,26 @@ record Exchange(
     }
   }
 
-  JsonObject readBody() {
+  JsonObject readBody() throws IOException {
     if (request.getLength() <= MAX_BODY_BYTES) {
-      try {
-        byte[] body = openBody().readNBytes(MAX_BODY_BYTES + 1);
-        if (body.length <= MAX_SMALL_BODY_BYTES) {
-          return JsonObject.parse(body);
-        }
-        if (body.length <= MAX_BODY_BYTES) {
-          synchronized (LARGE_BODY_LOCK) {
-            return JsonObject.parse(body);
-          }
-        }
-      } catch (IOException failure) {
-        throw new KeymineException(
-            ErrorCode.INVALID_ARGUMENT, "The request body is incomplete", failure);
+      byte[] body = openBody().readNBytes(MAX_BODY_BYTES + 1);
+      if (body.length <= MAX_BODY_BYTES) {
+        return parseBody(body);
       }
     }
     throw new HttpException(
         HttpStatus.PAYLOAD_TOO_LARGE_413,
         ErrorCode.LIMIT_EXCEEDED,
         "The request body exceeds the limit of " + MAX_BODY_BYTES + " bytes");
+  }
+
+  static JsonObject parseBody(byte[] body) {
+    if (body.length <= MAX_SMALL_BODY_BYTES) {
+      return JsonObject.parse(body);
+    }
+    synchronized (LARGE_BODY_LOCK) {
+      return JsonObject.parse(body);
+    }
   }
 
   /** A large body is formatted twice, since a list may be as large as the replicated state. */

@@ -32,10 +32,11 @@ record JobRoutes(ClusterService service) {
             "until",
             "limit",
             "page_token"),
-        Route.create("POST", "/jobs", this::submitJob),
+        Route.create("POST", "/jobs", this::submitJob).withReplay(this::sendJob),
         Route.create("GET", "/jobs/{id}", this::getJob, "wait_millis"),
-        Route.create("DELETE", "/jobs/{id}", this::deleteJob),
-        Route.create("POST", "/jobs/{id}/cancel", this::cancelJob));
+        Route.create("DELETE", "/jobs/{id}", this::deleteJob).withReplay(Route.Replay.NO_CONTENT),
+        Route.create("POST", "/jobs/{id}/cancel", this::cancelJob)
+            .withReplay((exchange, _) -> sendJob(exchange, exchange.pathVariable())));
   }
 
   private void listJobs(Exchange exchange) throws IOException {
@@ -88,6 +89,10 @@ record JobRoutes(ClusterService service) {
             : service.waitForJob(
                 exchange.getCaller(), exchange.pathVariable(), Duration.ofMillis(waitMillis));
     exchange.sendJson(JobJson.encodeJob(job));
+  }
+
+  private void sendJob(Exchange exchange, String jobId) throws IOException {
+    exchange.sendJson(JobJson.encodeJob(service.getJob(exchange.getCaller(), jobId)));
   }
 
   private void deleteJob(Exchange exchange) {

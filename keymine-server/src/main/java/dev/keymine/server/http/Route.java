@@ -9,13 +9,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pathTemplate as in the OpenAPI description, with at most one variable segment
  * @param queryParameters the names of the accepted query parameters
+ * @param replay null unless {@code action} makes one change, with {@code TermLog.submitOnce}
  */
 record Route(
     String method,
     String pathTemplate,
     Access access,
     List<String> queryParameters,
-    Action action) {
+    Action action,
+    @Nullable Replay replay) {
+  Route(
+      String method,
+      String pathTemplate,
+      Access access,
+      List<String> queryParameters,
+      Action action) {
+    this(method, pathTemplate, access, queryParameters, action, null);
+  }
+
   /** How the caller is authenticated. */
   enum Access {
     PUBLIC,
@@ -27,6 +38,18 @@ record Route(
   /** Executes a request and sends its response. */
   interface Action {
     void execute(Exchange exchange) throws IOException;
+  }
+
+  /** Answers a request whose change an earlier attempt has made. */
+  interface Replay {
+    Replay NO_CONTENT = (exchange, _) -> exchange.sendNoContent();
+
+    /** {@code reply} is that of the state machine to the change. */
+    void sendResponse(Exchange exchange, String reply) throws IOException;
+  }
+
+  Route withReplay(Replay newReplay) {
+    return new Route(method, pathTemplate, access, queryParameters, action, newReplay);
   }
 
   /** Creates a route under {@code /api/v1}. */

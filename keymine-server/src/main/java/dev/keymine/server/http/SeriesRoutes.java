@@ -12,8 +12,10 @@ record SeriesRoutes(ClusterService service) {
   List<Route> listRoutes() {
     return List.of(
         Route.create("GET", "/series", this::listSeries),
-        Route.create("PUT", "/series/{name}", this::setBaseline, "owner"),
-        Route.create("DELETE", "/series/{name}", this::deleteSeries, "owner"));
+        Route.create("PUT", "/series/{name}", this::setBaseline, "owner")
+            .withReplay((exchange, _) -> sendSeries(exchange)),
+        Route.create("DELETE", "/series/{name}", this::deleteSeries, "owner")
+            .withReplay(Route.Replay.NO_CONTENT));
   }
 
   private void listSeries(Exchange exchange) throws IOException {
@@ -37,6 +39,17 @@ record SeriesRoutes(ClusterService service) {
                 body.hasValue("row_count")
                     ? body.getLong("row_count", 0, Long.MAX_VALUE, 0)
                     : null);
+    exchange.sendJson(encodeSeries(series));
+  }
+
+  private void sendSeries(Exchange exchange) throws IOException {
+    SeriesView series =
+        service
+            .getSeriesOperations()
+            .getSeries(
+                exchange.getCaller(),
+                exchange.query().findString("owner"),
+                exchange.pathVariable());
     exchange.sendJson(encodeSeries(series));
   }
 

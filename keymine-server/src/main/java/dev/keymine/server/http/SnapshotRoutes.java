@@ -12,6 +12,8 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -22,21 +24,25 @@ record SnapshotRoutes(ClusterService service) {
   List<Route> listRoutes() {
     return List.of(
         Route.create("GET", "/snapshots", this::listSnapshots),
-        Route.create("POST", "/snapshots", this::createSnapshot),
+        Route.create("POST", "/snapshots", this::createSnapshot).withReplay(this::replayCreation),
         Route.create(
-            "POST",
-            "/uploads",
-            this::uploadFile,
-            "snapshot",
-            "file_name",
-            "size_bytes",
-            "expires_millis",
-            "options",
-            "request_id",
-            "dry_run"),
+                "POST",
+                "/uploads",
+                this::uploadFile,
+                "snapshot",
+                "file_name",
+                "size_bytes",
+                "expires_millis",
+                "options",
+                "options_bytes",
+                "request_id",
+                "dry_run")
+            .withReplay(this::replayUpload),
         Route.create("GET", "/snapshots/{name}", this::getSnapshot),
-        Route.create("DELETE", "/snapshots/{name}", this::deleteSnapshot, "id", "unused"),
-        Route.create("POST", "/snapshots/{name}/readers", this::changeReaders),
+        Route.create("DELETE", "/snapshots/{name}", this::deleteSnapshot, "id", "unused")
+            .withReplay(Route.Replay.NO_CONTENT),
+        Route.create("POST", "/snapshots/{name}/readers", this::changeReaders)
+            .withReplay((exchange, _) -> sendReaders(exchange)),
         Route.create("POST", "/snapshots/{name}/explain", this::explainItem));
   }
 
@@ -69,10 +75,8 @@ record SnapshotRoutes(ClusterService service) {
 
   private void uploadFile(Exchange exchange) throws IOException {
     QueryParameters query = exchange.query();
-    JsonObject options =
-        JsonObject.parse(
-            Objects.requireNonNullElse(query.findString("options"), "{}")
-                .getBytes(StandardCharsets.UTF_8));
+    InputStream content = exchange.openFile();
+    JsonObject options = readOptions(query, content);
     var _ = query.getString("size_bytes");
     UploadRequest request =
         new UploadRequest(
@@ -94,11 +98,47 @@ record SnapshotRoutes(ClusterService service) {
       exchange.sendJson(
           SnapshotJson.encodeSnapshot(
               service.uploadFile(
-                  exchange.getCaller(),
-                  request,
-                  exchange.openBody(),
-                  exchange::hasClientDisconnected)));
+                  exchange.getCaller(), request, content, exchange::hasClientDisconnected)));
     }
+  }
+
+  /** Options that are too long for a URL precede the file in {@code content}. */
+  private static JsonObject readOptions(QueryParameters query, InputStream content)
+      throws IOException {
+    String text = query.findString("options");
+    int sizeBytes = (int) query.getLong("options_bytes", 1, Exchange.MAX_BODY_BYTES, 0);
+    if (sizeBytes > 0 && text != null) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT, "'options' and 'options_bytes' exclude each other");
+    }
+    return Exchange.parseBody(
+        sizeBytes > 0
+            ? content.readNBytes(sizeBytes)
+            : Objects.requireNonNullElse(text, "{}").getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void replayUpload(Exchange exchange, String nameAndId) throws IOException {
+    // Before the body is read, which a revoked user could prolong.
+    var _ = exchange.getCaller();
+    exchange.openFile().transferTo(OutputStream.nullOutputStream());
+    replayCreation(exchange, nameAndId);
+  }
+
+  private void replayCreation(Exchange exchange, String nameAndId) throws IOException {
+    String name = nameAndId.substring(0, nameAndId.indexOf('/'));
+    SnapshotView view = service.getSnapshot(exchange.getCaller(), name);
+    if (!nameAndId.equals(name + "/" + view.snapshot().id())) {
+      throw new KeymineException(
+          ErrorCode.NOT_FOUND,
+          "This request created snapshot '" + name + "', which was deleted and re-created since");
+    }
+    exchange.sendJson(SnapshotJson.encodeSnapshot(view));
+  }
+
+  private void sendReaders(Exchange exchange) throws IOException {
+    exchange.sendJson(
+        SnapshotJson.encodeListedSnapshot(
+            service.getSnapshot(exchange.getCaller(), exchange.pathVariable())));
   }
 
   private void getSnapshot(Exchange exchange) throws IOException {

@@ -2,6 +2,8 @@ package dev.keymine.server.http;
 
 import dev.keymine.client.json.ClusterJson;
 import dev.keymine.client.json.JsonObject;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.service.ClusterService;
 import dev.keymine.server.service.UserOperations;
@@ -15,11 +17,15 @@ record UserRoutes(ClusterService service) {
     return List.of(
         Route.create("GET", "/user", this::getCaller),
         Route.create("GET", "/users", this::listUsers),
-        Route.create("POST", "/users", this::addUser),
-        Route.create("DELETE", "/users/{name}", this::revokeUser),
-        Route.create("POST", "/users/{name}/token", this::rotateToken),
-        Route.create("PUT", "/users/{name}/permissions", this::setPermissions),
-        Route.create("POST", "/users/{name}/confirm", this::confirmAccess),
+        Route.create("POST", "/users", this::addUser).withReplay(UserRoutes::replayToken),
+        Route.create("DELETE", "/users/{name}", this::revokeUser)
+            .withReplay(Route.Replay.NO_CONTENT),
+        Route.create("POST", "/users/{name}/token", this::rotateToken)
+            .withReplay(UserRoutes::replayToken),
+        Route.create("PUT", "/users/{name}/permissions", this::setPermissions)
+            .withReplay(Route.Replay.NO_CONTENT),
+        Route.create("POST", "/users/{name}/confirm", this::confirmAccess)
+            .withReplay(Route.Replay.NO_CONTENT),
         Route.create("GET", "/unconfirmed", this::listUnconfirmed));
   }
 
@@ -36,7 +42,7 @@ record UserRoutes(ClusterService service) {
         exchange
             .readBody()
             .allowOnly("name", "admin", "high_priority", "paths", "monitor", "token");
-    String token = selectToken(body);
+    String token = selectToken(exchange, body);
     manageUsers(exchange).addUser(ClusterJson.decodeUser(body.getString("name"), body), token);
     exchange.sendJson(new JsonObject().set("token", token));
   }
@@ -47,7 +53,7 @@ record UserRoutes(ClusterService service) {
   }
 
   private void rotateToken(Exchange exchange) throws IOException {
-    String token = selectToken(exchange.readBody().allowOnly("token"));
+    String token = selectToken(exchange, exchange.readBody().allowOnly("token"));
     manageUsers(exchange).rotateToken(exchange.pathVariable(), token);
     exchange.sendJson(new JsonObject().set("token", token));
   }
@@ -79,7 +85,17 @@ record UserRoutes(ClusterService service) {
     return service.manageUsers(exchange.getCaller());
   }
 
-  private static String selectToken(JsonObject body) {
+  private static void replayToken(Exchange exchange, String reply) throws IOException {
+    exchange.sendJson(new JsonObject().set("token", selectToken(exchange, exchange.readBody())));
+  }
+
+  private static String selectToken(Exchange exchange, JsonObject body) {
+    if (!body.hasValue("token")
+        && exchange.request().getHeaders().contains(IdempotentRequest.KEY_HEADER)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "With an Idempotency-Key, 'token' is required: a generated one could not be sent again");
+    }
     return Objects.requireNonNullElseGet(body.findString("token"), Identifiers::generateToken);
   }
 }

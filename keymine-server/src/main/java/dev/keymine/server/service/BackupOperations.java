@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -54,6 +55,8 @@ import org.jspecify.annotations.Nullable;
 final class BackupOperations {
   /** About 1 MB of JSON. The leader holds a command several times. */
   private static final int AUDIT_ENTRIES_PER_COMMAND = 5000;
+
+  private static final System.Logger LOGGER = System.getLogger(BackupOperations.class.getName());
 
   /**
    * The records of a backup that are not submitted yet. The state machine decodes its own copy of
@@ -212,12 +215,25 @@ final class BackupOperations {
       archive.closeEntry();
       restoreState(backup, archive);
       content.transferTo(OutputStream.nullOutputStream());
-    } catch (IOException | UncheckedIOException failure) {
-      throw new KeymineException(
-          ErrorCode.INVALID_INPUT,
-          "The file is not an intact backup: " + failure.getMessage(),
-          failure);
+    } catch (IOException | UncheckedIOException | KeymineException failure) {
+      KeymineException classified = classifyFailure(failure);
+      LOGGER.log(Level.WARNING, "A restore has failed: " + classified.getMessage());
+      throw classified;
     }
+  }
+
+  /** The JSON parser wraps a failure of the connection. */
+  private static KeymineException classifyFailure(Exception failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof KeymineException known
+          && (failure instanceof KeymineException || known.getCode() == ErrorCode.UNAVAILABLE)) {
+        return known;
+      }
+    }
+    return new KeymineException(
+        ErrorCode.INVALID_INPUT,
+        "The file is not an intact backup: " + failure.getMessage(),
+        failure);
   }
 
   private void restoreState(PendingRestore backup, ZipInputStream archive) throws IOException {

@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * omit the others. The owner of a job can always read its status.
  *
  * <p>On a coordinator that is not the leader, all methods but {@link #authenticateLocally}, {@link
- * #getNodeStatus}, {@link #checkLocalState}, {@link #forceRejoin} and {@link #getMetrics} throw
- * {@link LeaderRedirectException}. Other failures are {@code KeymineException}s. After {@code
- * UNAVAILABLE} a change may or may not have been made.
+ * #findReply}, {@link #getNodeStatus}, {@link #checkLocalState}, {@link #forceRejoin} and {@link
+ * #getMetrics} throw {@link LeaderRedirectException}. Other failures are {@code KeymineException}s.
+ * After {@code UNAVAILABLE} a change may or may not have been made.
  */
 public interface ClusterService {
   /**
@@ -51,6 +51,12 @@ public interface ClusterService {
 
   /** Like {@link #authenticate}, on this coordinator's own replica, which may be out of date. */
   User authenticateLocally(String token);
+
+  /**
+   * Returns the state machine's reply to the change of the request with {@code requestKey}, or null
+   * if this coordinator's own replica has no such change.
+   */
+  @Nullable String findReply(String requestKey);
 
   /** Returns the operations on users, for one request. Admins only. */
   UserOperations manageUsers(User caller);

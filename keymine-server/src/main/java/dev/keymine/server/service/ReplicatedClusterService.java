@@ -39,7 +39,6 @@ import java.lang.System.Logger.Level;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -118,6 +117,11 @@ public final class ReplicatedClusterService implements ClusterService {
   }
 
   @Override
+  public @Nullable String findReply(String requestKey) {
+    return state.findReply(requestKey);
+  }
+
+  @Override
   public UserOperations manageUsers(User caller) {
     Permissions.checkAdmin(caller);
     return new UserOperations(state, awaitCurrentState().log(), caller, this::isAdminToken);
@@ -177,7 +181,7 @@ public final class ReplicatedClusterService implements ClusterService {
                 .filter(id -> removed.contains(UserIds.getName(id)) || users.isRevokedReader(id))
                 .toList());
     Command command = new Command.ChangeReaders(caller, name, addedIds, removedIds);
-    var _ = log.quota().admitReaders(view, addedIds, () -> log.submitCommand(command));
+    var _ = log.quota().admitReaders(view, addedIds, () -> log.submitOnce(command));
     LOGGER.log(
         Level.INFO,
         "snapshot=%s: %s added readers %s and removed %s"
@@ -261,8 +265,10 @@ public final class ReplicatedClusterService implements ClusterService {
                 submitTimeMillis)
             .bindSnapshots(snapshots, new ProfiledKeys(state, store).findKeys(snapshots, options));
     submission = term.series().bindBaseline(caller, submission);
-    Command command = new Command.SubmitJob(submission, findUnreadableResults(submission));
-    String jobId = term.log().quota().admitJob(submission, () -> term.log().submitCommand(command));
+    Command command =
+        new Command.SubmitJob(
+            submission, ReusableResults.findUnreadableFiles(state, store, submission));
+    String jobId = term.log().quota().admitJob(submission, () -> term.log().submitOnce(command));
     LOGGER.log(
         Level.INFO,
         "job=%s submitted by %s on snapshot %s".formatted(jobId, caller.name(), snapshotName));
@@ -313,15 +319,14 @@ public final class ReplicatedClusterService implements ClusterService {
   @Override
   public JobView cancelJob(User caller, String jobId) {
     LeaderTerm term = getTerm();
-    term.log()
-        .submitCommand(new Command.CancelJob(caller, jobId, term.log().clock().getTimeMillis()));
+    term.log().submitOnce(new Command.CancelJob(caller, jobId, term.log().clock().getTimeMillis()));
     LOGGER.log(Level.INFO, "job=%s: cancellation by %s".formatted(jobId, caller.name()));
     return createJobView(caller, term, jobId);
   }
 
   @Override
   public void deleteJob(User caller, String jobId) {
-    awaitRestoredState().log().submitCommand(new Command.DeleteJob(caller, jobId, null));
+    awaitRestoredState().log().submitOnce(new Command.DeleteJob(caller, jobId, null));
     LOGGER.log(Level.INFO, "job=%s deleted by %s".formatted(jobId, caller.name()));
   }
 
@@ -398,7 +403,7 @@ public final class ReplicatedClusterService implements ClusterService {
     LeaderTerm term = awaitCurrentState();
     term.workerRequests().checkStopped(workerId);
     term.uploads().checkRemoval(workerId);
-    term.log().submitCommand(new Command.RemoveWorker(workerId));
+    term.log().submitOnce(new Command.RemoveWorker(workerId));
     LOGGER.log(Level.INFO, "worker=%s removed by %s".formatted(workerId, caller.name()));
   }
 
@@ -483,22 +488,6 @@ public final class ReplicatedClusterService implements ClusterService {
     return ClusterMetrics.collect(state, leaderLoop.findTerm());
   }
 
-  /** Returns the ids of the equal jobs' result files of which no intact copy is reachable. */
-  private List<String> findUnreadableResults(JobSubmission submission) {
-    List<StoredResult> results = state.readJobs(jobs -> jobs.listReusableResults(submission));
-    List<String> fileIds = new ArrayList<>();
-    for (FileReference file : results.stream().map(StoredResult::file).distinct().toList()) {
-      try {
-        var _ = store.getFiles().getVerifiedContent(file);
-      } catch (KeymineException e) {
-        LOGGER.log(
-            Level.WARNING, "job=%s: no reuse: %s".formatted(submission.id(), e.getMessage()));
-        fileIds.add(file.id());
-      }
-    }
-    return fileIds;
-  }
-
   private static JobCursor getCursor(JobRecord job) {
     return new JobCursor(job.submission().submitTimeMillis(), job.getId());
   }
@@ -514,7 +503,7 @@ public final class ReplicatedClusterService implements ClusterService {
 
   private void submitAsAdmin(User caller, Command command) {
     Permissions.checkAdmin(caller);
-    getTerm().log().submitCommand(command);
+    getTerm().log().submitOnce(command);
   }
 
   private SnapshotView getReadableSnapshot(User caller, String name, @Nullable String id) {

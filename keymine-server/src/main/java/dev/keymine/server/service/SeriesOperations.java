@@ -80,14 +80,24 @@ public final class SeriesOperations {
             : getReadableLoad(
                 ownerUser, snapshotName, snapshotId, "snapshot '" + snapshotName + "'");
     SeriesRecord series = SeriesRecord.create(owner, name, baseline);
-    var _ = log.quota().admitSeries(series, () -> log.submitCommand(new Command.SetSeries(series)));
+    var _ = log.quota().admitSeries(series, () -> log.submitOnce(new Command.SetSeries(series)));
     LOGGER.log(Level.INFO, "series=%s of %s set by %s".formatted(name, owner, caller.name()));
+    return createView(caller, series);
+  }
+
+  /** For the owner and admins. */
+  public SeriesView getSeries(User caller, @Nullable String ownerName, String name) {
+    String owner = checkChange(caller, ownerName, name);
+    SeriesRecord series = state.readSeries(table -> table.findSeries(owner, name));
+    if (series == null) {
+      throw new KeymineException(ErrorCode.NOT_FOUND, "Series '" + name + "' does not exist");
+    }
     return createView(caller, series);
   }
 
   public void deleteSeries(User caller, @Nullable String ownerName, String name) {
     String owner = checkChange(caller, ownerName, name);
-    log.submitCommand(new Command.DeleteSeries(owner, name));
+    log.submitOnce(new Command.DeleteSeries(owner, name));
     LOGGER.log(Level.INFO, "series=%s of %s deleted by %s".formatted(name, owner, caller.name()));
   }
 

@@ -25,6 +25,7 @@ import dev.keymine.server.protocol.ExplainItem;
 import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
+import dev.keymine.server.state.RequestKey;
 import dev.keymine.server.state.SeriesRecord;
 import dev.keymine.server.state.SeriesTable;
 import dev.keymine.server.state.SnapshotRecord;
@@ -56,9 +57,10 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotOperations {
   private static final System.Logger LOGGER = System.getLogger(SnapshotOperations.class.getName());
 
-  private record Creation(String requestDigest, Future<SnapshotView> outcome) {}
+  private record Creation(
+      String requestDigest, @Nullable String requestKey, Future<SnapshotView> outcome) {}
 
-  /** {@code joinedScan} if an earlier request started the scan. */
+  /** {@code joinedScan} if an earlier request, and no attempt of this one, started the scan. */
   private record Attempt(Future<SnapshotView> outcome, boolean joinedScan) {}
 
   private final ClusterState state;
@@ -134,7 +136,7 @@ final class SnapshotOperations {
     log.awaitReadBarrier();
     SnapshotView view = state.getSnapshot(name, expectedId);
     String snapshotId =
-        log.submitCommand(
+        log.submitOnce(
             new Command.DeleteSnapshot(
                 caller, name, view.snapshot().id(), /* keepsRowCount= */ null, onlyIfUnused));
     deleteUploadCopies(List.of(view));
@@ -181,13 +183,15 @@ final class SnapshotOperations {
       throw createLeadershipLoss();
     }
     String key = existing == null ? name : name + "/" + existing.snapshot().id();
+    String requestKey = RequestKey.findCurrent();
     Creation creation = creationsByKey.get(key);
     if (creation != null) {
       if (!creation.requestDigest().equals(requestDigest)) {
         throw new KeymineException(
             ErrorCode.CONFLICT, "Another request is creating snapshot '" + name + "'");
       }
-      return new Attempt(creation.outcome(), /* joinedScan= */ existing == null);
+      boolean isRetry = requestKey != null && requestKey.equals(creation.requestKey());
+      return new Attempt(creation.outcome(), /* joinedScan= */ existing == null && !isRetry);
     }
     Callable<SnapshotView> task =
         () -> {
@@ -202,7 +206,11 @@ final class SnapshotOperations {
             removeCreation(key);
           }
         };
-    creation = new Creation(requestDigest, executor.submit(task));
+    creation =
+        new Creation(
+            requestDigest,
+            requestKey,
+            executor.submit(() -> RequestKey.callWithKey(requestKey, task::call)));
     creationsByKey.put(key, creation);
     return new Attempt(creation.outcome(), /* joinedScan= */ false);
   }

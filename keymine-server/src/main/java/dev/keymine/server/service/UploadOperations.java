@@ -57,7 +57,7 @@ final class UploadOperations {
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(1);
   private static final System.Logger LOGGER = System.getLogger(UploadOperations.class.getName());
 
-  private record Reservation(String owner, long sizeBytes) {}
+  private record Reservation(String owner, String snapshotName, long sizeBytes) {}
 
   private final ClusterState state;
   private final TermLog log;
@@ -147,9 +147,15 @@ final class UploadOperations {
     // No snapshot has the empty digest, so this throws if the name is in use.
     var _ = state.findCreatedSnapshot(request.snapshotName(), "");
     Map<String, Reservation> uploads = new HashMap<>(pendingUploads);
+    // At most one upload gets the name, and the others may be abandoned attempts of this one.
+    uploads.values().removeIf(upload -> upload.snapshotName().equals(request.snapshotName()));
+    boolean hasPendingUpload =
+        uploads.values().stream().anyMatch(upload -> upload.owner().equals(caller.id()));
     for (SnapshotView view : state.listSnapshots()) {
       if (view.upload() != null) {
-        uploads.put(view.upload().id(), new Reservation(view.owner(), view.upload().sizeBytes()));
+        uploads.put(
+            view.upload().id(),
+            new Reservation(view.owner(), view.snapshot().name(), view.upload().sizeBytes()));
       }
     }
     uploads.values().removeIf(upload -> !upload.owner().equals(caller.id()));
@@ -158,14 +164,15 @@ final class UploadOperations {
         || uploads.size() >= MAX_UPLOAD_COUNT_PER_USER) {
       throw new KeymineException(
           ErrorCode.LIMIT_EXCEEDED,
-          "A file of %,d bytes exceeds the upload quota: user '%s' has %,d of %,d bytes in %d of %d files; delete an uploaded snapshot"
+          "A file of %,d bytes exceeds the upload quota: user '%s' has %,d of %,d bytes in %d of %d files; %sdelete an uploaded snapshot"
               .formatted(
                   request.sizeBytes(),
                   caller.name(),
                   usedBytes,
                   quotaBytes,
                   uploads.size(),
-                  MAX_UPLOAD_COUNT_PER_USER));
+                  MAX_UPLOAD_COUNT_PER_USER,
+                  hasPendingUpload ? "wait for the uploads in progress, or " : ""));
     }
     return state.readUsers(users -> users.resolveReaders(request.readers()));
   }
@@ -191,7 +198,8 @@ final class UploadOperations {
     List<String> readerIds;
     synchronized (this) {
       readerIds = checkRequest(caller, request, quotaBytes);
-      pendingUploads.put(upload.id(), new Reservation(caller.id(), request.sizeBytes()));
+      pendingUploads.put(
+          upload.id(), new Reservation(caller.id(), request.snapshotName(), request.sizeBytes()));
     }
     List<String> selectedIds = List.of();
     List<String> workerIds = new ArrayList<>();
@@ -275,7 +283,7 @@ final class UploadOperations {
             ? placement.selectWorkers(liveIds, upload.sizeBytes())
             : List.of();
     // The file already counts against the quota.
-    pendingUploads.put(staged.id(), new Reservation(caller.id(), 0));
+    pendingUploads.put(staged.id(), new Reservation(caller.id(), request.snapshotName(), 0));
     try {
       log.submitCommand(new Command.BeginUpload(staged.id()));
       List<String> writtenIds = new ArrayList<>(selectedIds);

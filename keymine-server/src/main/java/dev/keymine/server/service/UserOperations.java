@@ -57,7 +57,7 @@ public final class UserOperations {
     Identifiers.checkName("user", user.name());
     PathGrants.checkGrants(user.paths());
     User added = user.withIdentity(UserIds.generateId(user.name()), isNameUsed(user.name()));
-    log.submitCommand(new Command.AddUser(new UserRecord(added, hashNewToken(token))));
+    log.submitOnce(new Command.AddUser(new UserRecord(added, hashNewToken(token))));
     LOGGER.log(Level.INFO, "%s added by %s".formatted(user, caller.name()));
   }
 
@@ -196,7 +196,7 @@ public final class UserOperations {
           ErrorCode.INVALID_ARGUMENT,
           "The user 'admin' is built in. To end its token, replace it in the credentials of every coordinator");
     }
-    log.submitCommand(command);
+    log.submitOnce(command);
     LOGGER.log(Level.INFO, "user=%s %s, by %s".formatted(name, description, caller.name()));
   }
 }

@@ -56,6 +56,7 @@ public final class ClusterState implements ReplicatedState {
   private TermHistory termHistory = TermHistory.EMPTY;
 
   private final AuditLog auditLog = new AuditLog();
+  private final ExecutedRequests executedRequests = new ExecutedRequests();
 
   private @Nullable RestoreStatus restore;
   private int declaredWorkerCount;
@@ -76,29 +77,29 @@ public final class ClusterState implements ReplicatedState {
 
   @Override
   public void writeSnapshot(OutputStream output) {
-    StateImage image;
-    synchronized (this) {
-      image =
-          new StateImage(
-              version,
-              termHistory,
-              listWorkers(),
-              users.listRecords(),
-              snapshots.listRecords(),
-              jobs.listJobs(),
-              declaredWorkerCount,
-              snapshots.listDeletedSnapshots(),
-              listRowAccesses(),
-              restore,
-              snapshots.listKnownUploadIds(),
-              snapshots.listUnfinishedUploadIds(),
-              series.findLegacyHistory(),
-              series.listSeries(),
-              sizeUnconfirmed,
-              users.listRevokedNames(),
-              clockDisputes);
-    }
-    StateCodec.writeValue(image, output);
+    StateCodec.writeValue(createImage(), output);
+  }
+
+  private synchronized StateImage createImage() {
+    return new StateImage(
+        version,
+        termHistory,
+        listWorkers(),
+        users.listRecords(),
+        snapshots.listRecords(),
+        jobs.listJobs(),
+        declaredWorkerCount,
+        snapshots.listDeletedSnapshots(),
+        listRowAccesses(),
+        restore,
+        snapshots.listKnownUploadIds(),
+        snapshots.listUnfinishedUploadIds(),
+        series.findLegacyHistory(),
+        series.listSeries(),
+        sizeUnconfirmed,
+        users.listRevokedNames(),
+        clockDisputes,
+        executedRequests.listReplies());
   }
 
   @Override
@@ -115,6 +116,7 @@ public final class ClusterState implements ReplicatedState {
       restore = image.restore();
       clockDisputes = Objects.requireNonNullElse(image.clockDisputes(), List.of());
       auditLog.replaceEntries(image.auditLog());
+      executedRequests.replaceReplies(image.executedRequests());
       series = new SeriesTable();
       series.addStoredSeries(image.series(), image.seriesHistory());
       jobs = new JobTable();
@@ -153,6 +155,11 @@ public final class ClusterState implements ReplicatedState {
   /** Applies a {@code query} that does not change the table. */
   public synchronized <T extends @Nullable Object> T readJobs(Function<JobTable, T> query) {
     return query.apply(jobs);
+  }
+
+  /** Returns the reply to the change that a request has made, or null if it has made none. */
+  public synchronized @Nullable String findReply(String requestKey) {
+    return executedRequests.findReply(requestKey);
   }
 
   public synchronized List<ClockDispute> listClockDisputes() {
@@ -337,7 +344,7 @@ public final class ClusterState implements ReplicatedState {
    */
   public synchronized OpenBackup openBackup(String backupId) {
     checkRestoreFinished("a backup would be incomplete");
-    Backup backup = createBackup(backupId);
+    Backup backup = createImage().createBackup(backupId, snapshots.listAccessesForBackup());
     openBackups.put(backupId, backup);
     return new OpenBackup(backup, jobs.listActiveJobs(), findUnfinishedRestoreId());
   }
@@ -362,24 +369,6 @@ public final class ClusterState implements ReplicatedState {
 
   public synchronized void closeBackup(String backupId) {
     openBackups.remove(backupId);
-  }
-
-  private synchronized Backup createBackup(String backupId) {
-    return new Backup(
-        backupId,
-        snapshots.listRecords(),
-        jobs.listJobs().stream().filter(job -> job.state().isFinal()).toList(),
-        new Backup.Settings(
-            users.listRecords(),
-            snapshots.listAccessesForBackup(),
-            declaredWorkerCount,
-            listRowAccesses(),
-            series.findLegacyHistory(),
-            series.listSeries(),
-            users.listRevokedNames(),
-            clockDisputes),
-        /* hasUploadFiles= */ false,
-        termHistory.listEpochs());
   }
 
   /**
@@ -437,6 +426,10 @@ public final class ClusterState implements ReplicatedState {
         }
         termHistory = termHistory.addTerm(new TermHistory.Term(epoch, termId, version));
       }
+      case Command.ExecuteOnce(var key, var change) -> {
+        String reply = executedRequests.findReply(key);
+        return reply != null ? reply : executedRequests.addReply(key, changeState(change));
+      }
       case Command.RecordLoss(var loss) -> termHistory = termHistory.withLoss(loss);
       case Command.RecordClockDispute change ->
           clockDisputes = ClockDispute.applyChange(clockDisputes, change);
@@ -466,7 +459,7 @@ public final class ClusterState implements ReplicatedState {
           confirmAccess(readerId, excludedIds);
       case Command.AddSnapshot(var snapshot) -> {
         checkAddition("no snapshot can be created");
-        snapshots.addSnapshot(snapshot);
+        return snapshots.addSnapshot(snapshot);
       }
       case Command.BeginUpload(var uploadId) -> snapshots.beginUpload(uploadId);
       case Command.SetUploadWorkers change ->
@@ -486,12 +479,7 @@ public final class ClusterState implements ReplicatedState {
       case Command.ChangeReaders(var caller, var name, var added, var removed) ->
           snapshots.changeReaders(caller, name, added, removed);
       case Command.DeleteSnapshot deletion -> {
-        SnapshotView view = snapshots.deleteSnapshot(deletion, jobs, series);
-        recordDeletion();
-        if (Objects.requireNonNullElse(deletion.keepsRowCount(), false)) {
-          series.updateLegacyHistory(history -> history.addDeletedSnapshot(view));
-        }
-        return view.snapshot().id();
+        return deleteSnapshot(deletion);
       }
       case Command.SubmitJob(var submission, var unreadableFileIds) -> {
         return submitJob(submission, Objects.requireNonNullElse(unreadableFileIds, List.of()));
@@ -526,6 +514,16 @@ public final class ClusterState implements ReplicatedState {
       }
     }
     return "";
+  }
+
+  @GuardedBy("this")
+  private String deleteSnapshot(Command.DeleteSnapshot deletion) {
+    SnapshotView view = snapshots.deleteSnapshot(deletion, jobs, series);
+    recordDeletion();
+    if (Objects.requireNonNullElse(deletion.keepsRowCount(), false)) {
+      series.updateLegacyHistory(history -> history.addDeletedSnapshot(view));
+    }
+    return view.snapshot().id();
   }
 
   @GuardedBy("this")

@@ -33,6 +33,12 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Executes {@code command} unless one with this {@link RequestKey} has succeeded. Returns the
+   * reply of the one that has.
+   */
+  record ExecuteOnce(String requestKey, Command command) implements Command {}
+
   record RecordLoss(TermHistory.Loss loss) implements Command {}
 
   record RegisterWorker(WorkerRegistration registration) implements Command {}
@@ -69,6 +75,7 @@ public sealed interface Command {
    */
   record ConfirmAccess(String readerId, List<String> excludedSnapshotIds) implements Command {}
 
+  /** Returns the name and the id of the stored snapshot, with a slash between them. */
   record AddSnapshot(SnapshotRecord snapshot) implements Command {}
 
   /**

@@ -170,7 +170,8 @@ final class SnapshotTable {
     return knownUploadIds.contains(Upload.getGroupId(uploadId));
   }
 
-  void addSnapshot(SnapshotRecord snapshot) {
+  /** Returns the reply to {@link Command.AddSnapshot}. */
+  String addSnapshot(SnapshotRecord snapshot) {
     String name = snapshot.view().snapshot().name();
     if (findCreatedSnapshot(name, snapshot.requestDigest()) == null) {
       snapshotsByName.put(name, snapshot);
@@ -180,6 +181,7 @@ final class SnapshotTable {
         unfinishedUploadIds.remove(groupId);
       }
     }
+    return name + "/" + findId(name);
   }
 
   void beginUpload(String uploadId) {

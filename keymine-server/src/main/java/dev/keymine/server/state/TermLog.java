@@ -24,9 +24,16 @@ public record TermLog(ReplicatedStore store, long term, StateQuota quota, Cluste
         store.submit(term, CommittedCommands.requireReadable(StateCodec.encodeCommand(command))));
   }
 
+  /** Submits the one change of a client's request, which no other attempt then repeats. */
+  public String submitOnce(Command command) {
+    String requestKey = RequestKey.findCurrent();
+    return submitCommand(
+        requestKey == null ? command : new Command.ExecuteOnce(requestKey, command));
+  }
+
   /** Stores a new snapshot within the quota of its owner. */
   public void addSnapshot(SnapshotRecord snapshot) {
-    var _ = quota.admitSnapshot(snapshot, () -> submitCommand(new Command.AddSnapshot(snapshot)));
+    var _ = quota.admitSnapshot(snapshot, () -> submitOnce(new Command.AddSnapshot(snapshot)));
   }
 
   /** Produces a result file, whose summary may be known only at its end. */

@@ -7,6 +7,7 @@ info:
     coordinator answers 421 with `error.leader_url`, and has not executed the request.
     A request body is a JSON object of at most 4 MiB, in which a null field equals an absent one.
     Unknown fields and parameters are refused.
+    The attempts of a request that have the same random Idempotency-Key header make its change at most once.
     A snapshot, its jobs and their results are limited to its owner, its readers and admins.
 security:
   - token: []
@@ -70,7 +71,7 @@ paths:
       summary: Store one file as a snapshot that expires; answers when it is scanned
       description: |
         A repeated request_id returns the stored snapshot if the content is the same, and replaces its lost copies. Send the request
-        with dry_run and no body first: many clients miss a refusal while they are still sending.
+        with dry_run and no file first: many clients read a refusal only after they have sent the whole file.
       parameters:
         - {name: snapshot, in: query, required: true, schema: {type: string}}
         - {name: file_name, in: query, required: true, schema: {type: string, maxLength: 255}}
@@ -80,6 +81,10 @@ paths:
           in: query
           description: A JSON object with readers and the input options of SnapshotRequest
           schema: {type: string}
+        - name: options_bytes
+          in: query
+          description: In place of options, the size of that JSON object, which then precedes the file in the body, also in a dry run
+          schema: {type: integer, format: int64, minimum: 1, maximum: 4194304}
         - {name: request_id, in: query, schema: {type: string, maxLength: 200}}
         - {name: dry_run, in: query, description: "Only check the name, the quota and that enough workers are up", schema: {type: boolean}}
       requestBody:
