@@ -3,7 +3,8 @@
 // Each fsync or fdatasync at or below the directory $RECORD_SYNCS_OF replaces the file
 // $RECORD_SYNCS_IN/ID, where ID names the inode, or is "root". For a regular file it holds the
 // content. For a directory it holds one line per entry: "file ID NAME" or "directory ID NAME".
-// A write that is made durable in another way (O_SYNC, msync) counts as unsynced.
+// A write that is made durable in another way (O_SYNC, msync) counts as unsynced, and so does a
+// symbolic link.
 //
 // If the symbolic link $RECORD_SYNCS_IN/block exists, the sync of a file whose name starts with the
 // link's target never returns, and creates the directory $RECORD_SYNCS_IN/blocked.
@@ -54,7 +55,7 @@ static void write_listing(int source, int target) {
     char id[ID_SIZE];
     int is_directory;
     if (strcmp(entry->d_name, ".") != 0 && strcmp(entry->d_name, "..") != 0 &&
-        identify_inode(source, entry->d_name, id, &is_directory)) {
+        entry->d_type != DT_LNK && identify_inode(source, entry->d_name, id, &is_directory)) {
       const char *type = is_directory ? "directory" : "file";
       require(dprintf(target, "%s %s %s\n", type, id, entry->d_name) > 0, "dprintf");
     }
