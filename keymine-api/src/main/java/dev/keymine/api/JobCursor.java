@@ -2,15 +2,14 @@ package dev.keymine.api;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import java.util.Comparator;
 
-/** The position of a job in lists. It stays valid when that job or any other is deleted. */
-public record JobCursor(long submitTimeMillis, String jobId) {
-  public static final Comparator<JobCursor> NEWEST_FIRST =
-      Comparator.comparingLong(JobCursor::submitTimeMillis)
-          .thenComparing(JobCursor::jobId)
-          .reversed();
-
+/**
+ * The position of a job in lists. It stays valid when that job or any other is deleted.
+ *
+ * @param position the job's submit time, or one more than the previous job's position if that is
+ *     later, since the clocks of leaders differ
+ */
+public record JobCursor(long position, String jobId) {
   /** Precedes every job. */
   public static final JobCursor START = new JobCursor(Long.MAX_VALUE, "");
 
@@ -25,6 +24,6 @@ public record JobCursor(long submitTimeMillis, String jobId) {
   }
 
   public String formatToken() {
-    return submitTimeMillis + "-" + jobId;
+    return position + "-" + jobId;
   }
 }

@@ -24,13 +24,12 @@ public record JobFilter(
       new JobFilter(
           null, null, false, Set.of(JobState.values()), 0, Long.MAX_VALUE, JobCursor.START);
 
-  /** Tests everything but the state. */
-  public boolean accepts(String jobSnapshotName, String jobOwner, JobCursor job) {
+  /** Tests everything but the state and the position. */
+  public boolean accepts(String jobSnapshotName, String jobOwner, long submitTimeMillis) {
     return matchesName(snapshotName, jobSnapshotName)
         && matchesName(owner, jobOwner)
-        && job.submitTimeMillis() >= sinceMillis
-        && job.submitTimeMillis() < untilMillis
-        && JobCursor.NEWEST_FIRST.compare(job, after) > 0;
+        && submitTimeMillis >= sinceMillis
+        && submitTimeMillis < untilMillis;
   }
 
   private boolean matchesName(@Nullable String expected, String name) {

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A snapshot is newer than all earlier ones, whatever the clock of their leader was. */
 class SnapshotOrderTest {
-  private static final long FUTURE_MILLIS = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
+  static final long FUTURE_MILLIS = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
 
   @TempDir Path directory;
 
@@ -39,7 +39,9 @@ class SnapshotOrderTest {
     try (TestApi api = new TestApi(new TestCluster(directory.resolve("second"), 1, 1))) {
       api.getCluster()
           .getLeader()
-          .restoreBackup(User.ADMIN, new ByteArrayInputStream(advanceTimes(backup.toByteArray())));
+          .restoreBackup(
+              User.ADMIN,
+              new ByteArrayInputStream(advanceTimes(backup.toByteArray(), "createTimeMillis")));
 
       assertThat(createSnapshot(api, "tuesday")).isGreaterThan(FUTURE_MILLIS);
     }
@@ -55,17 +57,20 @@ class SnapshotOrderTest {
     return api.getCluster().getLeader().getSnapshot(User.ADMIN, name).createTimeMillis();
   }
 
-  private static byte[] advanceTimes(byte[] backup) throws IOException {
+  /** Sets the fields of the state whose names match {@code namePattern}. */
+  static byte[] advanceTimes(byte[] backup, String namePattern) throws IOException {
     ByteArrayOutputStream changed = new ByteArrayOutputStream();
     try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(backup));
         ZipOutputStream output = new ZipOutputStream(changed)) {
-      for (String name : new String[] {BackupEntries.MANIFEST, BackupEntries.STATE}) {
-        assertThat(input.getNextEntry().getName()).isEqualTo(name);
-        output.putNextEntry(new ZipEntry(name));
+      for (ZipEntry entry; (entry = input.getNextEntry()) != null; ) {
+        output.putNextEntry(new ZipEntry(entry.getName()));
+        byte[] content = input.readAllBytes();
         output.write(
-            new String(input.readAllBytes(), StandardCharsets.UTF_8)
-                .replaceAll("(\"createTimeMillis\"):[0-9]+", "$1:" + FUTURE_MILLIS)
-                .getBytes(StandardCharsets.UTF_8));
+            entry.getName().equals(BackupEntries.STATE)
+                ? new String(content, StandardCharsets.UTF_8)
+                    .replaceAll("(\"" + namePattern + "\"):[0-9]+", "$1:" + FUTURE_MILLIS)
+                    .getBytes(StandardCharsets.UTF_8)
+                : content);
       }
     }
     return changed.toByteArray();

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -202,7 +203,8 @@ public final class PruneCommand extends ClientCommand {
 
   /** Returns every visible job, newest first. */
   private static List<JsonObject> listJobs(ApiClient client) {
-    List<JsonObject> jobs = new ArrayList<>();
+    // After a change of leader a page can repeat a job, which must not count twice.
+    Map<String, JsonObject> jobsById = new LinkedHashMap<>();
     String pageToken = null;
     do {
       JsonObject page =
@@ -210,9 +212,9 @@ public final class PruneCommand extends ClientCommand {
               ApiRequest.create("GET", "jobs")
                   .withParameter("limit", PAGE_SIZE)
                   .withParameter("page_token", pageToken));
-      jobs.addAll(page.getObjects("jobs"));
+      page.getObjects("jobs").forEach(job -> jobsById.put(job.getString("id"), job));
       pageToken = page.findString("next_page_token");
     } while (pageToken != null);
-    return jobs;
+    return List.copyOf(jobsById.values());
   }
 }

@@ -8,13 +8,12 @@ import dev.keymine.common.Version;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.service.ClusterMetrics;
 import dev.keymine.server.service.ClusterMetrics.JobTiming;
+import dev.keymine.server.state.ClusterClock;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +85,7 @@ final class ClusterGauges {
                 Collectors.toMap(
                     JobTiming::owner,
                     job -> job,
-                    BinaryOperator.maxBy(Comparator.comparingLong(JobTiming::finishTimeMillis))));
+                    (earlier, later) -> selectLastFinished(earlier, later, nowMillis)));
     lastSuccesses
         .keySet()
         .removeIf(owner -> caller == null || !Permissions.allowsMetrics(caller, owner));
@@ -102,6 +101,15 @@ final class ClusterGauges {
         "owner",
         lastSuccesses,
         job -> (job.finishTimeMillis() - job.submitTimeMillis()) / 1e3);
+  }
+
+  /** {@code earlier} was submitted first. Its times count only if no fast clock shows in them. */
+  private static JobTiming selectLastFinished(JobTiming earlier, JobTiming later, long nowMillis) {
+    return earlier.finishTimeMillis() > later.finishTimeMillis()
+            && earlier.finishTimeMillis() < nowMillis + ClusterClock.TOLERANCE_MILLIS
+            && earlier.submitTimeMillis() < later.submitTimeMillis() + ClusterClock.TOLERANCE_MILLIS
+        ? earlier
+        : later;
   }
 
   private void addNodeReports(Map<String, WorkerReport> reports) {

@@ -61,11 +61,7 @@ record JobRoutes(ClusterService service) {
     exchange.sendJson(
         new JsonObject()
             .set("jobs", jobs.stream().limit(limit).map(JobJson::encodeListedJob).toList())
-            .set(
-                "next_page_token",
-                last == null
-                    ? null
-                    : new JobCursor(last.submitTimeMillis(), last.id()).formatToken()));
+            .set("next_page_token", last == null ? null : service.getCursor(last).formatToken()));
   }
 
   private void submitJob(Exchange exchange) throws IOException {

@@ -1,5 +1,6 @@
 package dev.keymine.server.service;
 
+import dev.keymine.api.JobCursor;
 import dev.keymine.api.JobFilter;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobView;
@@ -133,8 +134,11 @@ public interface ClusterService {
   /** Returns the job as soon as its state is final, or as it is after {@code timeout}. */
   JobView waitForJob(User caller, String jobId, Duration timeout);
 
-  /** Returns up to {@code limit} jobs, in {@link JobCursor#NEWEST_FIRST} order. */
+  /** Returns up to {@code limit} jobs, the latest submitted one first. */
   List<JobView> listJobs(User caller, JobFilter filter, int limit);
+
+  /** Returns the position of a listed job, on this coordinator's own replica. */
+  JobCursor getCursor(JobView job);
 
   /** For the owner and admins. Returns the job, which is unchanged if it was already final. */
   JobView cancelJob(User caller, String jobId);

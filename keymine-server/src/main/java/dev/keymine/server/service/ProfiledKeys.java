@@ -34,8 +34,7 @@ record ProfiledKeys(ClusterState state, ReplicatedStore store) {
   private static final Comparator<JobRecord> PREFERENCE =
       Comparator.comparing((JobRecord job) -> getResult(job).findFaultWarning() == null)
           .thenComparingInt(job -> job.submission().selectedColumnCount())
-          .thenComparingInt(ProfiledKeys::getCheckedLevel)
-          .thenComparingLong(JobRecord::finishTimeMillis);
+          .thenComparingInt(ProfiledKeys::getCheckedLevel);
 
   /** Returns no key for a job of any other kind. */
   List<ForeignKeySearch.Key> findKeys(JobSnapshots snapshots, JobOptions options) {
@@ -46,8 +45,9 @@ record ProfiledKeys(ClusterState state, ReplicatedStore store) {
   }
 
   private Map<List<String>, Boolean> findRealKeys(Snapshot snapshot) {
+    // Of equally preferred ones, the latest stays first.
     List<JobRecord> profiles =
-        state.readJobs(JobTable::listJobs).stream()
+        state.readJobs(JobTable::listJobs).reversed().stream()
             .filter(job ->
                 job.submission().snapshotId().equals(snapshot.id())
                     && job.submission().options().getType() == JobType.PROFILE

@@ -40,7 +40,6 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -220,9 +219,10 @@ public final class ReplicatedClusterService implements ClusterService {
   @Override
   public SnapshotView uploadFile(
       User caller, UploadRequest request, InputStream content, BooleanSupplier isAbandoned) {
+    LeaderTerm term = awaitCurrentState();
+    term.clockPoller().pollIfUnread();
     return describeSnapshot(
-        awaitCurrentState()
-            .uploads()
+        term.uploads()
             .uploadFile(caller, request, config.uploadQuotaBytes(), content, isAbandoned));
   }
 
@@ -301,19 +301,26 @@ public final class ReplicatedClusterService implements ClusterService {
   @Override
   public List<JobView> listJobs(User caller, JobFilter filter, int limit) {
     JobViews views = awaitCurrentState().jobViews();
-    return state.readJobs(JobTable::listJobs).reversed().stream()
+    return state.readJobs(jobs -> jobs.listJobsAfter(filter.after())).stream()
         .filter(job -> {
           JobSubmission submission = job.submission();
           return filter.accepts(
-                  submission.snapshotName(), state.describeUser(submission.owner()), getCursor(job))
+                  submission.snapshotName(),
+                  state.describeUser(submission.owner()),
+                  submission.submitTimeMillis())
               && filter.mayAcceptStoredState(job.state())
               && isVisible(caller, submission);
         })
-        .sorted(Comparator.comparing(ReplicatedClusterService::getCursor, JobCursor.NEWEST_FIRST))
         .map(job -> views.createView(job, caller))
         .filter(view -> filter.states().contains(view.state()))
         .limit(Math.max(0, limit))
         .toList();
+  }
+
+  @Override
+  public JobCursor getCursor(JobView job) {
+    return state.readJobs(
+        jobs -> jobs.updateCursor(new JobCursor(job.submitTimeMillis(), job.id())));
   }
 
   @Override
@@ -486,10 +493,6 @@ public final class ReplicatedClusterService implements ClusterService {
   @Override
   public ClusterMetrics getMetrics() {
     return ClusterMetrics.collect(state, leaderLoop.findTerm());
-  }
-
-  private static JobCursor getCursor(JobRecord job) {
-    return new JobCursor(job.submission().submitTimeMillis(), job.getId());
   }
 
   private RowAudit openAudit(User caller) {

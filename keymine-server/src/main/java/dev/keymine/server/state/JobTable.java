@@ -1,5 +1,6 @@
 package dev.keymine.server.state;
 
+import dev.keymine.api.JobCursor;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.RuleVerdict;
@@ -38,6 +39,10 @@ public final class JobTable {
   // Both in submit order.
   private final LinkedHashMap<String, JobRecord> jobs = new LinkedHashMap<>();
   private final Map<String, JobRecord> activeJobs = new LinkedHashMap<>();
+
+  // See JobCursor. Not stored, so replicas may differ in the values, but not in their order.
+  private final Map<String, Long> positionsByJobId = new HashMap<>();
+  private long lastPosition;
 
   // By owner and request id: one job for each snapshot id, in submit order.
   private final Map<List<String>, Set<String>> jobIdsByRequest = new HashMap<>();
@@ -114,6 +119,20 @@ public final class JobTable {
 
   public List<JobRecord> listJobs() {
     return List.copyOf(jobs.values());
+  }
+
+  /** Returns the jobs that were submitted before that of {@code cursor}, the latest first. */
+  public List<JobRecord> listJobsAfter(JobCursor cursor) {
+    long endPosition = updateCursor(cursor).position();
+    return jobs.sequencedValues().reversed().stream()
+        .dropWhile(job -> Objects.requireNonNull(positionsByJobId.get(job.getId())) >= endPosition)
+        .toList();
+  }
+
+  /** Returns {@code cursor} with this replica's position of its job, unless that was deleted. */
+  public JobCursor updateCursor(JobCursor cursor) {
+    return new JobCursor(
+        positionsByJobId.getOrDefault(cursor.jobId(), cursor.position()), cursor.jobId());
   }
 
   /** By snapshot id. */
@@ -254,6 +273,7 @@ public final class JobTable {
     }
     JobSubmission submission = job.submission();
     jobs.remove(jobId);
+    positionsByJobId.remove(jobId);
     if (submission.requestId() != null) {
       jobIdsByRequest.computeIfPresent(
           List.of(submission.owner(), submission.requestId()),
@@ -279,6 +299,10 @@ public final class JobTable {
     }
     jobs.put(jobId, job);
     JobSubmission submission = job.submission();
+    if (previous == null) {
+      lastPosition = Math.max(lastPosition + 1, submission.submitTimeMillis());
+      positionsByJobId.put(jobId, lastPosition);
+    }
     if (submission.requestId() != null) {
       jobIdsByRequest
           .computeIfAbsent(

@@ -3,24 +3,21 @@ package dev.keymine.server.state;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobType;
 import dev.keymine.api.RuleVerdict;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 
-/** Each user's latest complete check of each snapshot. */
+/** Each user's latest submitted complete check of each snapshot, whatever its timestamps say. */
 public final class LatestChecks {
-  private final Map<List<String>, JobRecord> checksByOwnerAndSnapshot = new HashMap<>();
+  private final SequencedMap<List<String>, JobRecord> checksByOwnerAndSnapshot =
+      new LinkedHashMap<>();
 
+  /** {@code jobs} are in submit order. */
   public LatestChecks(List<JobRecord> jobs) {
     for (JobRecord job : jobs) {
       if (job.state() == JobState.COMPLETE
           && job.submission().options().getType() == JobType.CHECK) {
-        checksByOwnerAndSnapshot.merge(
-            createKey(job),
-            job,
-            (first, second) ->
-                second.finishTimeMillis() >= first.finishTimeMillis() ? second : first);
+        checksByOwnerAndSnapshot.putLast(createKey(job), job);
       }
     }
   }
@@ -38,9 +35,7 @@ public final class LatestChecks {
 
   /** Returns the checks, newest first. */
   public List<JobRecord> listChecks() {
-    return checksByOwnerAndSnapshot.values().stream()
-        .sorted(Comparator.comparingLong(JobRecord::finishTimeMillis).reversed())
-        .toList();
+    return List.copyOf(checksByOwnerAndSnapshot.sequencedValues().reversed());
   }
 
   private static List<String> createKey(JobRecord job) {
