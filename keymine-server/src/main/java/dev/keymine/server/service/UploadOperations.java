@@ -534,7 +534,7 @@ final class UploadOperations {
       while (true) {
         Thread.sleep(EXPIRY_INTERVAL);
         state.listSnapshotRecords().forEach(this::correctExpiry);
-        state.listSnapshots().forEach(this::deleteIfExpired);
+        state.listSnapshotRecords().forEach(this::deleteIfExpired);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -544,18 +544,19 @@ final class UploadOperations {
   private void correctExpiry(SnapshotRecord stored) {
     ExpiryDispute dispute = stored.expiryDispute();
     if (dispute != null && dispute.isStartRefuted(log.clock()) && !state.isRestoring()) {
-      Snapshot snapshot = stored.view().snapshot();
       try {
-        log.submitCommand(new Command.CorrectUploadExpiry(snapshot.name(), snapshot.id()));
+        log.submitCommand(dispute.createCorrection(stored.view().snapshot(), log.clock()));
       } catch (KeymineException failure) {
         LOGGER.log(Level.DEBUG, "Cannot correct an expiry yet: " + failure.getMessage());
       }
     }
   }
 
-  private void deleteIfExpired(SnapshotView view) {
+  private void deleteIfExpired(SnapshotRecord stored) {
+    SnapshotView view = stored.view();
     if (view.upload() != null
         && view.upload().expireTimeMillis() <= log.clock().getEarliestMillis()
+        && (stored.expiryDispute() == null || !stored.expiryDispute().isStartRefuted(log.clock()))
         && !UploadRepairer.isInUse(state, view.snapshot())
         && !Thread.currentThread().isInterrupted()) {
       try {

@@ -464,8 +464,8 @@ public final class ClusterState implements ReplicatedState {
       case Command.BeginUpload(var uploadId) -> snapshots.beginUpload(uploadId);
       case Command.SetUploadWorkers change ->
           snapshots.updateSnapshot(change.name(), change.snapshotId(), change::updateRecord);
-      case Command.CorrectUploadExpiry(var name, var snapshotId) ->
-          snapshots.updateSnapshot(name, snapshotId, SnapshotRecord::withCorrectedExpiry);
+      case Command.CorrectUploadExpiry change ->
+          snapshots.updateSnapshot(change.name(), change.snapshotId(), change::updateRecord);
       case Command.ReleaseRestoredFile(var name, var snapshotId) ->
           snapshots.updateSnapshot(name, snapshotId, stored -> stored.withRestoredFile(null));
       case Command.MigrateSnapshot(var name, var snapshotId, var schema, var verdict) ->

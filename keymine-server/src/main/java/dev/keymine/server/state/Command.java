@@ -97,8 +97,14 @@ public sealed interface Command {
     }
   }
 
-  /** Gives an upload the expiry of its {@link ExpiryDispute}. */
-  record CorrectUploadExpiry(String name, String snapshotId) implements Command {}
+  /** Replaces the expiry and the dispute of an upload whose {@link ExpiryDispute} is refuted. */
+  record CorrectUploadExpiry(
+      String name, String snapshotId, long expireTimeMillis, @Nullable ExpiryDispute dispute)
+      implements Command {
+    SnapshotRecord updateRecord(SnapshotRecord stored) {
+      return stored.withExpiry(expireTimeMillis, dispute);
+    }
+  }
 
   /**
    * Ends the lasting disputes at {@code latestMillis}, if the leader has a reading, and begins

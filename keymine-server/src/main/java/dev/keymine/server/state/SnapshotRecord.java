@@ -9,6 +9,7 @@ import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,26 +38,19 @@ public record SnapshotRecord(
     return new SnapshotRecord(view, requestDigest, restoredFile, verdict, dispute);
   }
 
-  SnapshotRecord withCorrectedExpiry() {
-    Upload upload = view.upload();
-    if (upload == null || expiryDispute == null) {
-      return this;
-    }
+  SnapshotRecord withExpiry(long expireTimeMillis, @Nullable ExpiryDispute dispute) {
+    Upload upload = Objects.requireNonNull(view.upload());
     return new SnapshotRecord(
         new SnapshotView(
             view.snapshot(),
             view.owner(),
             view.readers(),
             view.createTimeMillis(),
-            new Upload(
-                upload.id(),
-                upload.fileName(),
-                upload.sizeBytes(),
-                expiryDispute.expireTimeMillis())),
+            new Upload(upload.id(), upload.fileName(), upload.sizeBytes(), expireTimeMillis)),
         requestDigest,
         restoredFile,
         verdict,
-        null);
+        dispute);
   }
 
   public SnapshotRecord withUploadWorkers(int shardIndex, List<String> workerIds) {

@@ -33,13 +33,24 @@ class UploadExpiryDisputeTest {
   }
 
   @Test
-  void findsNoDisputeWithoutTwoReadingsThatDisagree() {
-    assertThat(ExpiryDispute.findDispute(Long.MIN_VALUE, DAY_MILLIS, 1)).isNull();
+  void refutesAStartWithoutAReadingAtTheFirstOne() {
+    ExpiryDispute dispute = ExpiryDispute.findDispute(Long.MIN_VALUE, 100 * DAY_MILLIS, DAY_MILLIS);
+    ClusterClock clock = new ClusterClock(() -> 100 * DAY_MILLIS);
+    assertThat(dispute).isNotNull();
+    assertThat(dispute.isStartRefuted(clock)).isFalse();
+
+    clock.recordTimes(List.of(100 * DAY_MILLIS, 108 * DAY_MILLIS, 108 * DAY_MILLIS), 2);
+
+    assertThat(dispute.isStartRefuted(clock)).isTrue();
+  }
+
+  @Test
+  void findsNoDisputeIfTheClocksAgree() {
     assertThat(ExpiryDispute.findDispute(DAY_MILLIS, DAY_MILLIS + 1, 1)).isNull();
   }
 
   @Test
-  void correctsTheExpiryOfAStoredRecord() {
+  void countsTheLifetimeFromTheTimeOfTheMajorityAndNotOfTheEarlierClock() {
     Upload upload = new Upload("upload", "orders.csv", 1, 109 * DAY_MILLIS);
     SnapshotView view =
         new SnapshotView(Fixtures.createSnapshot("orders", 1), "ana", List.of(), 0, upload);
@@ -47,11 +58,15 @@ class UploadExpiryDisputeTest {
         StateCodec.encodeValue(
             new SnapshotRecord(view, "digest").withExpiryDispute(DISPUTE).withRestoredFile(null));
 
+    ClusterClock clock = new ClusterClock(() -> 107 * DAY_MILLIS);
+    clock.recordTimes(List.of(100 * DAY_MILLIS, 107 * DAY_MILLIS, 107 * DAY_MILLIS), 2);
+
+    SnapshotRecord decoded = StateCodec.decodeValue(stored, SnapshotRecord.class);
     SnapshotRecord corrected =
-        StateCodec.decodeValue(stored, SnapshotRecord.class).withCorrectedExpiry();
+        decoded.expiryDispute().createCorrection(view.snapshot(), clock).updateRecord(decoded);
 
     assertThat(corrected.view().upload())
-        .isEqualTo(new Upload("upload", "orders.csv", 1, 101 * DAY_MILLIS));
+        .isEqualTo(new Upload("upload", "orders.csv", 1, 108 * DAY_MILLIS));
     assertThat(corrected.expiryDispute()).isNull();
   }
 }
