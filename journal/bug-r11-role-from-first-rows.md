@@ -26,6 +26,6 @@ Holding the job for a lost file: a profile outlasts that loss, so the shard is s
 
 **Tests.** `HeuristicMissTest.takesASortedColumnWithVeryLongRunsForAnId` and `takesAnIdWithOneValueInEachFileForAnIdButNotABudget`.
 
-**Cost.** One pass over up to 16 files, beside the search, and only on such a table.
+**Cost.** For each such column, one pass over up to 16 files, beside the search, and only on such a table.
 
 **Left.** The 16 shards must show five values. A column that is NULL in the first million fields has no kind, and gets its role from the length of its values.

@@ -57,7 +57,7 @@ If even those are too many, the result records it (`RealRules.keysTruncated`), a
 
 **Test.** `RuleDiffCommandTest.doesNotPassMoreDuplicatesBesideAnIdInAWideTable`. Two earlier tests of an unjudged key got columns of 12 values in place of 9, since their key is now found.
 
-**Cost.** One more screen on tables of over about 85 columns. Status 3 on each changed night of a table with over 100,000 possible keys of three columns, or with over about 200 columns.
+**Cost.** One more screen on tables of over about 85 columns. On 104 columns and 2,000 rows, single runs took 4.9 and 5.0 CPU seconds, against 4.4 and 4.7. Status 3 on each changed night of a table with over 100,000 possible keys of three columns, or with over about 200 columns.
 The footer's boolean for a truncated list has a third value, which earlier builds read as true.
 
 **Left.** `diff` compares real rules. A broken key that is none, such as one of four columns beside an id, is compared only by a contract.

@@ -170,6 +170,7 @@ final class BrokenKeys {
             new KeyGroups(
                 judge,
                 counts,
+                table,
                 lhs,
                 table
                     .fetchGroups()

@@ -30,8 +30,7 @@ enum ColumnContent {
     Kind kind = statistics.shape().kind();
     ColumnRole role = judge.getRole(column);
     boolean isAssigned =
-        role == ColumnRole.SEQUENCE
-            || origin == Origin.COUNTER
+        isCounter(judge, column)
             || (role == ColumnRole.CODE && statistics.maxValueBytes() >= MIN_RANDOM_ID_BYTES);
     if (origin == Origin.TIME || (isKey && isAssigned)) {
       return GENERATED;
@@ -46,5 +45,11 @@ enum ColumnContent {
             || (judge.isNearlyUnique(column) && role != ColumnRole.MEASURE)
         ? AMBIGUOUS
         : CONTENT;
+  }
+
+  /** Returns whether the values of {@code column} seem to be numbered in the order of insertion. */
+  static boolean isCounter(RuleJudge judge, int column) {
+    return judge.getRole(column) == ColumnRole.SEQUENCE
+        || judge.getStatistics(column).shape().origin() == Origin.COUNTER;
   }
 }

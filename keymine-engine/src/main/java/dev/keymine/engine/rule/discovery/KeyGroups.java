@@ -37,9 +37,6 @@ final class KeyGroups {
 
   private static final int MAX_SEPARATOR_COUNT = 4;
 
-  /** The fetched rows of a batch are at most this many times their mean distance apart. */
-  private static final double MAX_BATCH_GAP_RATIO = 2;
-
   private final RuleJudge judge;
   private final RuleCounts counts;
   private final ColumnSet key;
@@ -81,7 +78,13 @@ final class KeyGroups {
    * @param counts has counted {@code key}
    * @param rules those that the counts have confirmed
    */
-  KeyGroups(RuleJudge judge, RuleCounts counts, ColumnSet key, GroupSample fetched, RuleSet rules) {
+  KeyGroups(
+      RuleJudge judge,
+      RuleCounts counts,
+      RuleFinder.TableAccess table,
+      ColumnSet key,
+      GroupSample fetched,
+      RuleSet rules) {
     this.judge = judge;
     this.key = key;
     this.counts = counts;
@@ -101,7 +104,7 @@ final class KeyGroups {
             .sum();
     lacksContent = surprise * violationCount < MIN_CONTENT_SURPRISE;
     // A sequence may number the attendees of a booking, and not the inserts of a row.
-    boolean ignoresIds = hasBatchOfRepeats();
+    boolean ignoresIds = !lacksContent && hasBatchOfRepeats(table);
     comparedColumns =
         listOtherColumns(i ->
             lacksContent
@@ -164,26 +167,22 @@ final class KeyGroups {
                 > counts.countDistinctRows(key, contentColumns));
   }
 
-  /**
-   * Returns whether most repeats lie together in a file, as rows that were sent again do. The
-   * further rows of an entity lie beside its first one, or anywhere.
-   */
-  private boolean hasBatchOfRepeats() {
-    int[] groupIds = groups.numberGroups(fetched.rowCount());
-    long[] positions = fetched.positions();
-    List<Integer> rows =
-        Arrays.stream(groups.rows(), 0, groups.getRowCount())
-            .boxed()
-            .sorted(Comparator.comparingLong(row -> positions[row]))
-            .toList();
-    double maxGap = MAX_BATCH_GAP_RATIO * violationCount / Math.max(1, groups.countRepeats());
-    int neighborCount = 0;
-    for (int i = 1; i < rows.size(); i++) {
-      if (positions[rows.get(i)] - positions[rows.get(i - 1)] <= maxGap) {
-        neighborCount += groupIds[rows.get(i)] == groupIds[rows.get(i - 1)] ? -1 : 1;
-      }
-    }
-    return 2 * neighborCount >= groups.countRepeats();
+  /** Returns whether some rows differ in a generated id, and each such id shows a batch. */
+  private boolean hasBatchOfRepeats(RuleFinder.TableAccess table) {
+    int[] idColumns =
+        listOtherColumns(column ->
+            classifyColumn(column) == ColumnContent.GENERATED
+                && !judge.isTime(column)
+                && refineGroups(groups, column).countRepeats() < groups.countRepeats());
+    RepeatBatch batch = new RepeatBatch(fetched, groups, violationCount);
+    return idColumns.length > 0
+        && batch.liesTogether()
+        && Arrays.stream(idColumns)
+            .allMatch(column ->
+                ColumnContent.isCounter(judge, column)
+                    ? batch.hasConsecutiveIds(
+                        table.readValues().apply(judge.getTableIndex(column), fetched.positions()))
+                    : batch.hasRepeatedRun());
   }
 
   private boolean hasDifferingRows(int[] columns) {

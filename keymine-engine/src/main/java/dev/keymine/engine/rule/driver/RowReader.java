@@ -53,17 +53,56 @@ final class RowReader {
 
   /** Reads some rows, with one pass over each of their shards. */
   Map<FindRows.RowId, Explanation.Row> describeRows(Collection<FindRows.RowId> rows) {
-    Map<Integer, SortedSet<Long>> rowIndexesByShard = new TreeMap<>();
-    rows.forEach(row ->
-        rowIndexesByShard
-            .computeIfAbsent(row.shardIndex(), _ -> new TreeSet<>())
-            .add(row.rowIndex()));
+    Map<Integer, SortedSet<Long>> rowIndexesByShard = groupByShard(rows);
     Map<FindRows.RowId, Explanation.Row> described = new ConcurrentHashMap<>();
     loadSkippedRowCounts(rowIndexesByShard.keySet());
     runReads(
         List.copyOf(rowIndexesByShard.entrySet()),
         shard -> describeShardRows(shard.getKey(), shard.getValue(), described));
     return described;
+  }
+
+  /**
+   * Returns the text of a column in each of {@code rows}. It is null for NULL, and in a file
+   * without a readable copy, for which a profile is not held.
+   */
+  List<@Nullable String> readAvailableValues(int columnIndex, List<FindRows.RowId> rows) {
+    List<DataType> types = List.of(session.snapshot.schema().columns().get(columnIndex).type());
+    Map<FindRows.RowId, List<@Nullable String>> values = new ConcurrentHashMap<>();
+    Futures.runForEach(
+        List.copyOf(groupByShard(rows).entrySet()),
+        session.engineConfig.getCallConcurrency(),
+        shard -> {
+          long[] rowIndexes = shard.getValue().stream().mapToLong(Long::longValue).toArray();
+          try {
+            readRows(shard.getKey(), new int[] {columnIndex}, rowIndexes, Long.MAX_VALUE)
+                .forEachRow((i, data, start, _) ->
+                    values.put(
+                        new FindRows.RowId(shard.getKey(), rowIndexes[i]),
+                        ViolationFile.formatValues(
+                            types, ViolationFile.decodeValues(data, start, 1))));
+          } catch (KeymineException e) {
+            if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+              throw e;
+            }
+            session.log.logMessage("judges the real rules without a file: " + e.getMessage());
+          }
+        });
+    List<@Nullable String> texts = new ArrayList<>();
+    for (FindRows.RowId row : rows) {
+      List<@Nullable String> found = values.get(row);
+      texts.add(found == null ? null : found.getFirst());
+    }
+    return texts;
+  }
+
+  private static Map<Integer, SortedSet<Long>> groupByShard(Collection<FindRows.RowId> rows) {
+    Map<Integer, SortedSet<Long>> rowIndexesByShard = new TreeMap<>();
+    rows.forEach(row ->
+        rowIndexesByShard
+            .computeIfAbsent(row.shardIndex(), _ -> new TreeSet<>())
+            .add(row.rowIndex()));
+    return rowIndexesByShard;
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.keymine.engine.rule.discovery.GroupSample;
 import dev.keymine.engine.rule.discovery.GroupSampler;
 import dev.keymine.engine.rule.discovery.RuleFinder;
 import dev.keymine.engine.rule.protocol.Candidate;
+import dev.keymine.engine.rule.protocol.SampleGroups;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.lattice.ColumnStatistics;
@@ -16,6 +17,7 @@ import dev.keymine.lattice.ProfileResult;
 import dev.keymine.lattice.RealRules;
 import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -102,7 +104,12 @@ public final class RuleDiscovery {
             candidates -> createCounter.apply(candidates).countViolations(candidates, 0),
             (lhs, groups) ->
                 GroupSampler.collectGroups(
-                    session, sample.listTableIndexes(), memoryBytes, lhs, groups));
+                    session, sample.listTableIndexes(), memoryBytes, lhs, groups),
+            (columnIndex, positions) ->
+                new RowReader(session)
+                    .readAvailableValues(
+                        columnIndex,
+                        Arrays.stream(positions).mapToObj(SampleGroups.Rows::locateRow).toList()));
     List<ColumnStatistics> columns =
         IdSpacings.measureMissingSpacings(
             session, sample, describeColumns(session, shape -> shape));

@@ -65,7 +65,8 @@ public record SampleOperators(WorkerContext context, ShuffleOperators shuffles) 
     double[] draws = new double[rows.length];
     Arrays.setAll(draws, i -> computeDraw(firstSeed + rows[i]));
     long[] positions = new long[request.rate() == 0 ? rows.length : 0];
-    Arrays.setAll(positions, i -> ((long) chunk.splitId() << Integer.SIZE) + firstRow + rows[i]);
+    Arrays.setAll(
+        positions, i -> SampleGroups.Rows.computePosition(chunk.splitId(), firstRow + rows[i]));
     return new SampleGroups.Rows(draws, gathered, positions);
   }
 
