@@ -301,9 +301,10 @@ public final class WorkerDirectory {
     return new MembershipVersion(directoryId, sequence);
   }
 
-  /** Unknown workers are left out, so that a change of leader does not disturb running drivers. */
+  /** Unknown workers have no entry, so that a change of leader does not disturb running drivers. */
   public synchronized MembershipDelta getChanges(MembershipVersion known) {
-    long knownSequence = known.directoryId() == directoryId ? known.sequence() : 0;
+    boolean isSameDirectory = known.directoryId() == directoryId;
+    long knownSequence = isSameDirectory ? known.sequence() : 0;
     List<MembershipDelta.Entry> entries = new ArrayList<>();
     for (Session session : sessionsByChange.tailMap(knownSequence, false).values()) {
       WorkerRegistration worker = session.registration;
@@ -315,7 +316,8 @@ public final class WorkerDirectory {
               worker.port(),
               session.liveness == Liveness.ALIVE));
     }
-    return new MembershipDelta(getVersion(), entries);
+    return new MembershipDelta(
+        getVersion(), entries, isSameDirectory ? null : List.copyOf(sessions.keySet()));
   }
 
   public boolean isAlive(String workerId) {

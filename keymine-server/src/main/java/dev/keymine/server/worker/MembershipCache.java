@@ -10,6 +10,7 @@ import dev.keymine.server.protocol.MembershipVersion;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -83,12 +84,18 @@ public final class MembershipCache {
   }
 
   synchronized void applyChanges(MembershipDelta delta) {
-    if (version != null
-        && version.directoryId() == delta.version().directoryId()
-        && version.sequence() >= delta.version().sequence()) {
+    MembershipVersion known = subscribe();
+    List<String> memberIds = delta.memberIds();
+    // A late delta without memberIds is relative to a directory that the cache no longer follows.
+    if (known.directoryId() == delta.version().directoryId()
+        ? known.sequence() >= delta.version().sequence()
+        : memberIds == null) {
       return;
     }
     version = delta.version();
+    if (memberIds != null) {
+      entries.keySet().retainAll(Set.copyOf(memberIds));
+    }
     for (MembershipDelta.Entry entry : delta.entries()) {
       MembershipDelta.Entry previous = entries.put(entry.capacity().workerId(), entry);
       if (previous != null

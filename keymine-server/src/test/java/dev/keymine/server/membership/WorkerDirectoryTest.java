@@ -163,7 +163,6 @@ class WorkerDirectoryTest {
 
   /** Worker-1 is removed, and the leader changes before it has announced that worker's death. */
   @Test
-  @ExpectedFailure(bug = "H63", message = "the live workers under the new leader")
   void makesWorkersForgetOneThatANewLeaderDoesNotKnow() {
     AtomicReference<WorkerDirectory> directory =
         new AtomicReference<>(new WorkerDirectory(List.of(), _ -> true, () -> {}));
