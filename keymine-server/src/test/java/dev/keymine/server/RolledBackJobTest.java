@@ -12,7 +12,6 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.storage.spi.InputOptions;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,7 +45,6 @@ class RolledBackJobTest {
 
   /** The lost history has replaced the job's driver twice, and the worker keeps running. */
   @Test
-  @ExpectedFailure(bug = "H65", message = "but the request has epoch=")
   void admitsTheDriverOfAJobAfterAForcedRejoin() throws IOException {
     File state = directory.resolve("state").resolve(COORDINATOR_ID).toFile();
     File oldState = directory.resolve("old").toFile();

@@ -26,10 +26,14 @@ public sealed interface Command {
    *
    * @param distrustsSize whether a change of the epoch voids the declared size; false in older log
    *     entries
+   * @param minJobEpoch the epoch to which a change of {@code epoch} raises the active jobs; 0,
+   *     which changes none, in older log entries
    */
-  record StartTerm(String epoch, String termId, boolean distrustsSize) implements Command {
+  record StartTerm(String epoch, String termId, boolean distrustsSize, long minJobEpoch)
+      implements Command {
+    /** The time exceeds the job epochs of every lost history, also after repeated rollbacks. */
     public StartTerm(String epoch, String termId) {
-      this(epoch, termId, /* distrustsSize= */ true);
+      this(epoch, termId, /* distrustsSize= */ true, /* minJobEpoch= */ System.currentTimeMillis());
     }
   }
 

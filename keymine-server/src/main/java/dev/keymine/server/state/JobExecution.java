@@ -60,6 +60,19 @@ public record JobExecution(
         savedProgress);
   }
 
+  /** Withdraws the driver, if any, and advances the epoch to at least {@code minEpoch}. */
+  JobExecution raiseEpoch(long minEpoch) {
+    return new JobExecution(
+        Math.max(epoch + 1, minEpoch),
+        null,
+        startCount,
+        lostDriverCount,
+        lostHostCount,
+        needsLargeShare,
+        firstStartTimeMillis,
+        savedProgress);
+  }
+
   /** Forgets the lost drivers if {@code progress} exceeds that of all of them. */
   JobExecution recordProgress(long progress) {
     return progress <= savedProgress

@@ -66,6 +66,11 @@ public record JobRecord(
         0);
   }
 
+  JobRecord requeueWithEpoch(long minEpoch) {
+    return new JobRecord(
+        submission, JobState.QUEUED, execution.raiseEpoch(minEpoch), result, null, null, 0);
+  }
+
   /** See {@link JobExecution#recordProgress}. */
   JobRecord recordProgress(long progress) {
     return new JobRecord(

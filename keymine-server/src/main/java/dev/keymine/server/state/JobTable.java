@@ -195,6 +195,21 @@ public final class JobTable {
     }
   }
 
+  /**
+   * Withdraws all drivers, whose epochs a lost history may have used, unless {@code minEpoch} is 0.
+   */
+  void raiseEpochs(long minEpoch) {
+    if (minEpoch == 0) {
+      return;
+    }
+    for (JobRecord job : listActiveJobs()) {
+      // The job stays active, so no index changes.
+      JobRecord requeued = job.requeueWithEpoch(minEpoch);
+      jobs.put(job.getId(), requeued);
+      activeJobs.put(job.getId(), requeued);
+    }
+  }
+
   void withdrawDriver(Command.Withdrawal withdrawal, long timeMillis) {
     JobRecord job = findCurrentJob(withdrawal.driver());
     if (job == null) {
