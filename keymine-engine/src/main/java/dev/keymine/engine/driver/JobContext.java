@@ -7,6 +7,7 @@ import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.storage.spi.Snapshot;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -30,6 +31,9 @@ public class JobContext {
   public final JobLog log;
   public final JobStatisticsCollector statistics;
 
+  /** When the job's first driver started, on this process's {@link System#nanoTime}. */
+  final long firstStartNanos;
+
   private final AtomicLong lastTaskId;
 
   JobContext(
@@ -49,6 +53,8 @@ public class JobContext {
     this.compute = compute;
     log = new JobLog(tag.jobId());
     statistics = new JobStatisticsCollector(rowCount, listener);
+    firstStartNanos =
+        System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(specification.elapsedMillis());
     lastTaskId = new AtomicLong();
   }
 
@@ -65,6 +71,7 @@ public class JobContext {
     compute = parent.compute;
     log = parent.log;
     statistics = parent.statistics;
+    firstStartNanos = parent.firstStartNanos;
     lastTaskId = parent.lastTaskId;
   }
 

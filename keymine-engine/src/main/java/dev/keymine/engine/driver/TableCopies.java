@@ -40,8 +40,8 @@ final class TableCopies {
   private final WorkerClient client;
   private final Transport transport;
   private final SplitPlacement placement;
-  private final boolean enabled;
-  private final long startNanos = System.nanoTime();
+  final boolean enabled;
+
   private volatile @Nullable Thread copier;
   private volatile @Nullable Location location;
   private volatile boolean expectsCopies;
@@ -111,9 +111,13 @@ final class TableCopies {
     return Objects.requireNonNull(location);
   }
 
-  /** The time of the encoding counts, so a large table is copied as soon as it has codes. */
+  /**
+   * The time of the encoding and of earlier drivers counts, so a large table is copied as soon as
+   * it has codes.
+   */
   boolean isLongJob() {
-    return foundCopies || System.nanoTime() - startNanos >= job.engineConfig.copyDelay().toNanos();
+    return foundCopies
+        || System.nanoTime() - job.firstStartNanos >= job.engineConfig.copyDelay().toNanos();
   }
 
   /** After this, each fault first looks for the table in the copies. */

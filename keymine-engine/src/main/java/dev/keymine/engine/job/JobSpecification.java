@@ -13,6 +13,7 @@ import java.util.List;
  * @param previousSnapshotIds the snapshots whose baselines the job may start from, best first
  * @param savesBaseline whether a later job may start from this one
  * @param referencedSnapshots the other snapshots that the job's task names
+ * @param elapsedMillis the time since the job's first driver started
  */
 public record JobSpecification(
     JobTag tag,
@@ -22,7 +23,8 @@ public record JobSpecification(
     long driverMemoryBytes,
     List<String> previousSnapshotIds,
     boolean savesBaseline,
-    List<Snapshot> referencedSnapshots) {
+    List<Snapshot> referencedSnapshots,
+    long elapsedMillis) {
   /** Describes a job on one snapshot. */
   public JobSpecification(
       JobTag tag,
@@ -40,7 +42,8 @@ public record JobSpecification(
         driverMemoryBytes,
         previousSnapshotIds,
         savesBaseline,
-        List.of());
+        List.of(),
+        /* elapsedMillis= */ 0);
   }
 
   /** Describes a job that neither uses a baseline nor leaves one. */
@@ -62,7 +65,8 @@ public record JobSpecification(
         driverMemoryBytes,
         previousSnapshotIds,
         savesBaseline,
-        snapshots);
+        snapshots,
+        elapsedMillis);
   }
 
   public JobSnapshots getSnapshots() {

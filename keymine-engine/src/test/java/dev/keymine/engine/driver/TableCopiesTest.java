@@ -17,7 +17,6 @@ import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableSchema;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.Test;
 class TableCopiesTest {
   /** The job has used 23 hours of its timeout under earlier drivers. The copy delay is one hour. */
   @Test
-  @ExpectedFailure(bug = "H64", message = "the copies are due")
   void countsTheTimeOfEarlierDriversTowardsTheCopyDelay() {
     long timeoutMillis = Duration.ofDays(1).toMillis();
     JobSpecification specification =
@@ -43,7 +41,11 @@ class TableCopiesTest {
                 JobOptions.Priority.NORMAL,
                 1),
             Duration.ofHours(1).toMillis(),
-            1 << 20);
+            1 << 20,
+            List.of(),
+            false,
+            List.of(),
+            /* elapsedMillis= */ Duration.ofHours(23).toMillis());
     EngineConfig config =
         new EngineConfig(
             "w0", 1, 1 << 20, Path.of("unused"), 0, true, 64, Routing.DEFAULT, Duration.ofHours(1));

@@ -178,7 +178,8 @@ public final class WorkerRequests {
         job.getPlacement().memoryBytes(),
         PreviousSnapshots.listSnapshotIds(state, submission, snapshot),
         /* savesBaseline= */ true,
-        List.copyOf(snapshots.subList(1, snapshots.size())));
+        List.copyOf(snapshots.subList(1, snapshots.size())),
+        Math.max(0, log.clock().getTimeMillis() - job.execution().firstStartTimeMillis()));
   }
 
   /**
