@@ -1,6 +1,6 @@
 # H75: links that drop only full packets stall jobs
 
-**Found by** a tester of the fix of [H53](bug-h53-partly-reachable-holder.md). Release 0.5.0 has it too. It is open.
+**Found by** a tester of the fix of [H53](bug-h53-partly-reachable-holder.md). Release 0.5.0 has it too.
 
 **How it showed.** Four workers had two replicas of each shard, and one worker's links dropped packets over 1,400 bytes, as with a wrong MTU. The jobs read `running` without a message.
 
@@ -14,6 +14,17 @@
 **Cause.** The transport's probes are small and pass, so a request fails only after 70 to 120 s. The link's probe then waited as long again. The driver's own links are in no `LinkTable`,
 and its small ping makes the worker reachable again. A driver on the faulty worker is never held, so it does not move.
 
-**Done so far.** A link's probe times out after 10 s (`CutLinkTest.takesALinkWhoseProbeHangsForCut`). The table above was not measured again. The rest needs full packets in the transport's own probes.
+**Fix.** Every test of a link now needs full packets.
 
-**No test** shows the rest: it needs a packet filter, and two minutes for each failed request.
+| Test | Change |
+|---|---|
+| The transport's probe | 9 KiB each way, which exceeds a jumbo frame. A request fails as on a link that drops everything |
+| A link's probe | It times out after 10 s |
+| The driver's ping of an unresponsive worker | 16 KiB each way, so the worker stays unresponsive. A driver on the faulty worker is then held, and moves |
+| A worker's link to the leader | Heartbeats pass, so a driver would fetch its job for ever. After a failed request, the worker sends two large echoes between small requests. If only those fail, its driver fails, and the next one starts elsewhere |
+
+**Rejected.** To pad heartbeats: 18 MB/s at the leader of 1,000 workers. To pad only those of workers with a driver: the worker would be dead for 30 s, return, and get the same driver again.
+
+**Tests.** `FullPacketTest`, `LeaderClientTest.givesUpIfOnlySmallRequestsReachTheLeader` and `CutLinkTest.takesALinkWhoseProbeHangsForCut`. In the tester's script, on a loaded machine, the four jobs now take 27, 22, 28 and 68 s, against 26, 22, 25 and 57 s with all packets dropped.
+
+**Cost.** A probe is seven packets each way instead of one, so a congested link loses more of them. Under load, a peer that the leader hears has 20 s in any case.

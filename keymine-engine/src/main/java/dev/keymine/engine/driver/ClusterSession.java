@@ -8,7 +8,7 @@ import dev.keymine.engine.cluster.SplitSource;
 import dev.keymine.engine.cluster.WorkerClient;
 import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.job.WorkerCapacity;
-import dev.keymine.engine.runtime.ReadUsage;
+import dev.keymine.engine.runtime.ProbeLink;
 import dev.keymine.engine.runtime.SetSpool;
 import dev.keymine.engine.runtime.WorkerContext;
 import java.util.SplittableRandom;
@@ -58,7 +58,7 @@ public final class ClusterSession extends JobContext {
         new WorkerRegistry(
             new WorkerCapacity(driverId, engineConfig.threadCount(), engineConfig.memoryBytes()),
             listener::listLiveWorkers,
-            workerId -> context.transport().call(workerId, new ReadUsage(tag)),
+            workerId -> context.transport().call(workerId, ProbeLink.Echo.createPadded()),
             System::nanoTime);
     CrashHistory crashes =
         new CrashHistory(

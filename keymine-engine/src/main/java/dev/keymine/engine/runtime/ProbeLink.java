@@ -14,7 +14,12 @@ public record ProbeLink(String holderId) implements Request<ProbeLink.Padding> {
   private static final int PADDING_BYTES = 16 << 10;
 
   /** Asks the holder for padding of the same size. */
-  public record Echo(Padding padding) implements Request<Padding> {}
+  public record Echo(Padding padding) implements Request<Padding> {
+    /** Returns one that needs full packets in both directions. */
+    public static Echo createPadded() {
+      return new Echo(new Padding(new byte[PADDING_BYTES]));
+    }
+  }
 
   /** Bytes without a meaning. */
   public record Padding(byte[] bytes) {}
@@ -26,7 +31,7 @@ public record ProbeLink(String holderId) implements Request<ProbeLink.Padding> {
 
   private Padding callHolder(Transport transport) {
     try {
-      var _ = transport.call(holderId, new Echo(new Padding(new byte[PADDING_BYTES])));
+      var _ = transport.call(holderId, Echo.createPadded());
       return new Padding(new byte[0]);
     } catch (KeymineException e) {
       throw e.attributeToPeer(holderId);

@@ -85,14 +85,19 @@ final class Acceptor implements EventLoop.Handler {
   }
 
   /**
-   * A connection until its first byte. The loop sends the greeting and answers a probe, so that
-   * both show this process alive however busy the carriers are.
+   * A connection until its role, or to the end of its probe. The loop sends the greeting and
+   * answers a probe, so that both show this process alive however busy the carriers are.
    */
   private final class GreetedClient implements EventLoop.Handler {
     final SocketChannel channel;
     final byte[] greeting = handshake.createGreeting();
     @Nullable SelectionKey roleKey;
     int tickCount;
+
+    /** Null unless the client probes. It receives the probe, and then sends it back. */
+    @Nullable ByteBuffer probe;
+
+    boolean hasReceivedProbe;
 
     GreetedClient(SocketChannel channel) {
       this.channel = channel;
@@ -101,16 +106,19 @@ final class Acceptor implements EventLoop.Handler {
     @Override
     public void handleEvents(int readyOperations) throws IOException {
       loop.requireNotSuspended();
+      if (probe != null) {
+        echoProbe(probe);
+        return;
+      }
       ByteBuffer role = ByteBuffer.allocate(1);
       int length = channel.read(role);
       if (length < 0) {
         throw new EOFException("The client closed the connection");
       }
       if (role.get(0) == Handshake.PROBE) {
-        channel.write(role.flip());
-        throw new EOFException("The client only probed this node");
-      }
-      if (length > 0) {
+        probe = ByteBuffer.allocate(Handshake.PROBE_BYTES).put(Handshake.PROBE);
+        echoProbe(probe);
+      } else if (length > 0) {
         Objects.requireNonNull(roleKey).cancel();
         channel.configureBlocking(true);
         Thread.startVirtualThread(() -> finishHandshake(channel, greeting, role.array()));
@@ -118,11 +126,30 @@ final class Acceptor implements EventLoop.Handler {
       }
     }
 
+    private void echoProbe(ByteBuffer bytes) throws IOException {
+      if (!hasReceivedProbe) {
+        if (channel.read(bytes) < 0) {
+          throw new EOFException("The client closed the connection");
+        }
+        if (bytes.hasRemaining()) {
+          return;
+        }
+        hasReceivedProbe = true;
+        bytes.flip();
+        Objects.requireNonNull(roleKey).interestOps(SelectionKey.OP_WRITE);
+      }
+      channel.write(bytes);
+      if (!bytes.hasRemaining()) {
+        throw new EOFException("The client only probed this node");
+      }
+    }
+
     @Override
     public void handleTick() throws IOException {
       if (++tickCount
-          > FailureDetector.MAX_STALLED_TIMEOUTS * EventLoop.TICKS_PER_SILENCE_TIMEOUT) {
-        throw new SocketTimeoutException("The client sent no role");
+          > (probe == null ? FailureDetector.MAX_STALLED_TIMEOUTS : 1)
+              * EventLoop.TICKS_PER_SILENCE_TIMEOUT) {
+        throw new SocketTimeoutException("The client sent no role, or only a part of its probe");
       }
     }
 

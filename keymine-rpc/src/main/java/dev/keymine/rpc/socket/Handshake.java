@@ -46,8 +46,11 @@ final class Handshake {
   /** Linux allows at most 127. */
   private static final int KEEPALIVE_COUNT = 120;
 
-  /** In place of a role: the server sends this byte back, and closes the connection. */
+  /** In place of a role: the first byte of a probe, which the server sends back whole. */
   static final byte PROBE = 2;
+
+  /** More than a jumbo frame, since some faulty links drop only full packets. */
+  static final int PROBE_BYTES = 9 << 10;
 
   /** All connections of four other coordinators, should they share one address. */
   private static final int MAX_COORDINATOR_HANDSHAKES_PER_ADDRESS =

@@ -9,13 +9,16 @@ import java.nio.channels.SocketChannel;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Tests whether a node both receives and sends on a new connection. Both ends run on event loops,
- * so the answer does not depend on a free carrier of the virtual threads.
+ * Tests whether a node both receives and sends full packets on a new connection. Both ends run on
+ * event loops, so the answer does not depend on a free carrier of the virtual threads.
  */
 final class Probe implements EventLoop.Handler {
   private final EventLoop loop;
   private final SocketChannel channel;
-  private final ByteBuffer reply = ByteBuffer.allocate(Handshake.GREETING_BYTES + 1);
+  private final ByteBuffer request =
+      ByteBuffer.allocate(Handshake.PROBE_BYTES).put(0, Handshake.PROBE);
+  private final ByteBuffer reply =
+      ByteBuffer.allocate(Handshake.GREETING_BYTES + Handshake.PROBE_BYTES);
   private final CompletableFuture<Boolean> answered = new CompletableFuture<>();
   private int tickCount;
 
@@ -50,8 +53,11 @@ final class Probe implements EventLoop.Handler {
       if (channel.finishConnect()) {
         sendRequest();
       }
+    } else if (request.hasRemaining()) {
+      sendRequest();
     } else if (channel.read(reply) < 0 || !reply.hasRemaining()) {
-      answered.complete(reply.get(Handshake.GREETING_BYTES) == Handshake.PROBE);
+      answered.complete(
+          !reply.hasRemaining() && reply.get(Handshake.GREETING_BYTES) == Handshake.PROBE);
       throw new EOFException("The probe has ended");
     }
   }
@@ -71,7 +77,8 @@ final class Probe implements EventLoop.Handler {
   }
 
   private void sendRequest() throws IOException {
-    channel.write(ByteBuffer.wrap(new byte[] {Handshake.PROBE}));
-    loop.registerChannel(channel, SelectionKey.OP_READ, this);
+    channel.write(request);
+    loop.registerChannel(
+        channel, request.hasRemaining() ? SelectionKey.OP_WRITE : SelectionKey.OP_READ, this);
   }
 }

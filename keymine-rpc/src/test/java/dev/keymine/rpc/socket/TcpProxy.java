@@ -35,6 +35,9 @@ final class TcpProxy implements AutoCloseable {
     final AtomicLong byteCount = new AtomicLong();
     volatile boolean discards;
 
+    /** A connection stalls for good at its first larger chunk, as on a link with a wrong MTU. */
+    volatile int maxChunkBytes = Integer.MAX_VALUE;
+
     /** Delays the next chunk, and so its connection alone, as repeated packet loss does. */
     final AtomicReference<Duration> nextStall = new AtomicReference<>(Duration.ZERO);
 
@@ -85,14 +88,15 @@ final class TcpProxy implements AutoCloseable {
       if (direction == upstream && (length <= 0 || chunk[0] != Handshake.PROBE)) {
         acceptedCount.incrementAndGet();
       }
-      for (; length > 0; length = input.read(chunk)) {
+      for (boolean isStalled = false; length > 0; length = input.read(chunk)) {
+        isStalled |= length > direction.maxChunkBytes;
         direction.byteCount.addAndGet(length);
         direction.observer.accept(new String(chunk, 0, length, StandardCharsets.ISO_8859_1));
         if (direction.corruptsNextChunk.getAndSet(false)) {
           chunk[length - 1] ^= 1;
         }
         Futures.sleep(direction.nextStall.getAndSet(Duration.ZERO));
-        if (!direction.discards) {
+        if (!direction.discards && !isStalled) {
           target.getOutputStream().write(chunk, 0, length);
         }
         Futures.sleep(direction.delayPerChunk);

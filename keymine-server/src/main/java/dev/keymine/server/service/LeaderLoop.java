@@ -4,6 +4,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Signal;
 import dev.keymine.common.Version;
+import dev.keymine.engine.runtime.ProbeLink;
 import dev.keymine.raft.ReplicatedStore;
 import dev.keymine.raft.model.Leadership;
 import dev.keymine.rpc.RequestRouter;
@@ -73,6 +74,7 @@ public final class LeaderLoop implements AutoCloseable {
         _ -> new DescribeCoordinator.Reply(Version.CURRENT, store.isJoined()));
     router.register(FetchLoss.class, _ -> new FetchLoss.Reply(findLoss() != null));
     router.register(ReadClock.class, _ -> new ReadClock.Reply(System.currentTimeMillis()));
+    router.register(ProbeLink.Echo.class, ProbeLink.Echo::padding);
     router.register(Heartbeat.class, this::handleHeartbeat);
     router.register(
         FetchMembership.class, request -> getTerm().directory().getChanges(request.knownVersion()));

@@ -4,6 +4,7 @@ import dev.keymine.common.Backoff;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.runtime.ProbeLink;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.protocol.ConfirmLeader;
@@ -28,6 +29,9 @@ public final class LeaderClient {
 
   /** A heartbeat's long poll and an election timeout, so a responsive leader causes no probe. */
   private static final Duration SUCCESSOR_PROBE_INTERVAL = Duration.ofSeconds(3);
+
+  private static final Duration FULL_PACKET_TIMEOUT = Duration.ofSeconds(3);
+  private static final int FULL_PACKET_PROBE_COUNT = 2;
 
   private final Transport transport;
   private final Set<String> coordinatorIds;
@@ -78,7 +82,11 @@ public final class LeaderClient {
     return replyNanos != null && System.nanoTime() - replyNanos <= period.toNanos();
   }
 
-  /** Repeats {@code request} until a leader has decided on it, or the thread is interrupted. */
+  /**
+   * Repeats {@code request} until a leader has decided on it, or the thread is interrupted. Throws
+   * {@code UNAVAILABLE} if only small requests reach the leader, since heartbeats then go on, and
+   * nothing else would move this worker's drivers.
+   */
   <R> R callUntilAnswered(Request<R> request) {
     for (int failureCount = 0; ; failureCount++) {
       try {
@@ -89,7 +97,35 @@ public final class LeaderClient {
           throw e;
         }
       }
+      if (losesFullPackets()) {
+        throw new KeymineException(
+            ErrorCode.UNAVAILABLE,
+            "The link to the leader drops full packets, as with a wrong MTU");
+      }
       BACKOFF.sleepBeforeRetry(failureCount);
+    }
+  }
+
+  /**
+   * Returns whether one leader answers small requests around each of some unanswered large ones.
+   */
+  private boolean losesFullPackets() {
+    try {
+      Leader leader = resolveLeader();
+      for (int count = 0; count < FULL_PACKET_PROBE_COUNT; count++) {
+        CompletableFuture<?> reply = transport.send(leader.id(), ProbeLink.Echo.createPadded());
+        try {
+          if (Futures.awaitCompletion(reply, FULL_PACKET_TIMEOUT)
+              || !leader.equals(findLeader(null))) {
+            return false;
+          }
+        } finally {
+          reply.cancel(true);
+        }
+      }
+      return true;
+    } catch (KeymineException noLeader) {
+      return false;
     }
   }
 

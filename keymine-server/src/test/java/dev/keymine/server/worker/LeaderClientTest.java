@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.runtime.ProbeLink;
 import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.server.protocol.ConfirmLeader;
@@ -71,6 +72,24 @@ class LeaderClientTest {
     resumeHandlers();
 
     assertThat(reply).succeedsWithin(TIMEOUT).isEqualTo("a");
+  }
+
+  @Test
+  void givesUpIfOnlySmallRequestsReachTheLeader() {
+    RequestRouter router = new RequestRouter();
+    router.register(ConfirmLeader.class, _ -> confirmLeader("a"));
+    router.register(
+        FindDeletedSnapshots.class,
+        _ -> {
+          throw new KeymineException(ErrorCode.UNAVAILABLE, "No data for 5000 ms");
+        });
+    router.register(ProbeLink.Echo.class, _ -> Futures.await(new CompletableFuture<>()));
+    transport.addNode("a", router);
+
+    assertThat(startRequest())
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .withMessageContaining("drops full packets");
   }
 
   /** Returns the id of the coordinator that answers. */
