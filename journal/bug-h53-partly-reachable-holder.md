@@ -29,4 +29,4 @@ A holder is first pinged, so a crash, the usual cause of a failed read, causes n
 **Cost.** None without a failed read. After one, the retry waits for the probes, which is one timeout of about 5 s if a link drops packets, and each worker opens a connection to that holder.
 
 **What remains.** Without copies or replicas, as in a listing or a join, the few workers that reach the holder do all tasks. Cuts of different holders are found one failure at a time.
-The status reads `running`, and only the driver's log and the counter `partly_reachable_holders` name the cause.
+The job's `message` now names those holders, and a check, listing or join [moves to replicas](bug-h61-slow-disk.md#the-rest-one-policy-and-the-only-task).

@@ -42,5 +42,27 @@ At this size the old build stays within 30 s plus 20% too. The stall on 32 machi
 
 ## Cost and limits
 
-One uncontended lock twice for each read or write of the cache. The flag is ignored if over a quarter of the workers have it. An encoding that is running stays on a slow disk, and so does a driver. Rule jobs and joins have no copies.
+One uncontended lock twice for each read or write of the cache. The flag is ignored if over a quarter of the workers have it.
 The cache still links files, and evicts for its heap limit, under its lock.
+
+## The rest: one policy, and the only task
+
+That fix left a slow disk as a second case beside an isolated holder, known only to long searches. `WorkerMonitor` now asks for the flag in jobs of every kind, in place of `ListSplits`, and
+[one set of avoided holders](../docs/architecture.md#avoided-holders) has the draining, the isolated and the slow ones. A check, listing or join moves to replicas, and a running encoding ends and resumes on them.
+
+The tester of workers had also shown that a stage's only task was never raced: with `--reducers 1`, a reducer at 1% of a core stalled the job.
+
+| Option for a task without an expected time | Outcome |
+|---|---|
+| Race it after the margin of 3 s, like any other | Chosen for its load. For its search, every long task of a healthy job would run twice |
+| Move a resident search at growing intervals | Rejected: a healthy job would lose its open pivots each time |
+| Time a ping | Rejected: it shows pauses, but no CPU quota |
+| Time a fixed computation on the reducer and on an idle worker | Chosen, also for further backups. It finds a worker below about a tenth of the other's speed |
+
+`shuffleToOneReducer` is still processed by one attempt at a time: the first that has the records goes on, and a slow one is interrupted before the next starts.
+
+`AvoidedWorkerTest` and `StragglerTest.racesTheOnlyTaskOfAStage` test these. The tester's script completes 33 s after the fault, against 18 s for the whole job without it.
+
+**Cost.** A thread for each driver, and a request to each of its workers every 5 s. While an only task has run for over 3 s beside an idle worker, both compute for 30 ms every 3 s.
+
+**What remains.** A driver stays on a slow disk, and so does the running encoding of a shared file. A narrow shuffle with one reducer is not raced.

@@ -11,7 +11,7 @@ import java.util.List;
  * @param heldForFiles whether the job is held although no link is known to be cut, so that a driver
  *     on another worker would be held too
  * @param holdCauses why the job is held although {@code unreachableShards} have usable copies;
- *     empty if they have none
+ *     empty if they have none. Of a job that is not held, the faults that delay it
  * @param checkedLevel the deepest fully checked level, or -1
  * @param remainingSeconds an estimate, or -1 if there is none
  * @param savedProgress grows with the finished work that a later driver would not repeat, and has

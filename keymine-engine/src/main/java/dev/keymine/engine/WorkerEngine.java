@@ -22,8 +22,10 @@ import dev.keymine.engine.runtime.FinishJob;
 import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.engine.runtime.ProbeLink;
+import dev.keymine.engine.runtime.ReadDiskHealth;
 import dev.keymine.engine.runtime.ReadUsage;
 import dev.keymine.engine.runtime.RenewLease;
+import dev.keymine.engine.runtime.RunSpeedTest;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.search.fingerprint.worker.FingerprintOperators;
 import dev.keymine.engine.search.level.worker.CandidateOperators;
@@ -114,6 +116,10 @@ public final class WorkerEngine implements AutoCloseable {
     checkpoints.registerHandlers(router);
     ProbeLink.registerHandlers(router, context.transport());
     router.register(ReadUsage.class, this::readUsage);
+    router.register(
+        ReadDiskHealth.class,
+        _ -> new ReadDiskHealth.Reply(context.disk().getHealth().isDegraded()));
+    router.register(RunSpeedTest.class, RunSpeedTest::computeReply);
     router.registerAction(RenewLease.class, this::renewLease);
     router.registerAction(FinishJob.class, this::finishJob);
   }

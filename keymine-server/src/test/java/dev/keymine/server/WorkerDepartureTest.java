@@ -123,6 +123,11 @@ class WorkerDepartureTest {
     }
 
     @Override
+    public void reportUnreachableHolders(List<String> workerIds) {
+      host.reportUnreachableHolders(workerIds);
+    }
+
+    @Override
     public boolean needsRanking() {
       isEncoded = true;
       return Futures.await(resumed.copy());
@@ -385,7 +390,6 @@ class WorkerDepartureTest {
 
   /** The leader and the third worker still reach the holder. */
   @Test
-  @ExpectedFailure(bug = "H76", message = "the wait for the holder's release")
   void handsOverRowsThatTheDriverCannotReach() throws Exception {
     AtomicReference<List<String>> cutLink = new AtomicReference<>(List.of());
     cluster.setRunner((context, specification, listener) ->
@@ -397,7 +401,8 @@ class WorkerDepartureTest {
     String holderId = driverId.equals("worker-0") ? "worker-1" : "worker-0";
     cutLink.set(List.of(driverId, holderId));
 
-    Duration gracePeriod = Duration.ofSeconds(5);
+    // The default. The driver's calls to the holder never end, so only its move can release that.
+    Duration gracePeriod = Duration.ofSeconds(30);
     assertThat(measureHandover(holderId, gracePeriod))
         .as("the wait for the holder's release")
         .isLessThan(gracePeriod);

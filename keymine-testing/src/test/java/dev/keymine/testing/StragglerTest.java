@@ -7,13 +7,12 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.runtime.ReadUsage;
+import dev.keymine.engine.runtime.ProbeLink;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.shuffle.protocol.LoadTask;
 import dev.keymine.kernel.region.RoundResult;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testsupport.Conditions;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -105,7 +104,7 @@ class StragglerTest {
       AtomicInteger lateTaskCount = new AtomicInteger();
       cluster.network.setInterceptor(message -> {
         boolean isForVictim = message.targetId().equals(VICTIM_ID);
-        if (isForVictim && hasFailed.get() && message.request() instanceof ReadUsage) {
+        if (isForVictim && hasFailed.get() && message.request() instanceof ProbeLink.Echo) {
           isKnownAsFailed.set(true);
           throw FaultyNetwork.createFailure(message);
         }
@@ -137,7 +136,6 @@ class StragglerTest {
 
   /** With one reducer, each stage of this table has one task, and two workers are idle. */
   @Test
-  @ExpectedFailure(bug = "H61", message = "a backup of the blocked task has started")
   void racesTheOnlyTaskOfAStage() throws IOException {
     try (FaultyCluster cluster = new FaultyCluster(directory, 3, FaultyCluster.Resources.DEFAULT)) {
       cluster.writeShards(table, 2);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -168,6 +169,19 @@ public final class SplitPlacement {
       }
     }
     return groupSplits(replicaIds, Map.of());
+  }
+
+  /** Returns whether {@code workerId} has rows that none of {@code stayingIds} is known to have. */
+  public synchronized boolean dependsOnWorker(String workerId, Set<String> stayingIds) {
+    for (int shardIndex = 0; shardIndex < layout.getShardCount(); shardIndex++) {
+      for (int position : layout.listPositions(shardIndex)) {
+        Collection<String> holderIds = listHolderIds(snapshot.shards().get(shardIndex), position);
+        if (holderIds.contains(workerId) && holderIds.stream().noneMatch(stayingIds::contains)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   @GuardedBy("this")

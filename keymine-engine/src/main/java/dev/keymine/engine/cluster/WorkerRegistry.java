@@ -5,6 +5,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.WorkerCapacity;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +43,7 @@ public final class WorkerRegistry {
   private final Set<String> pingedIds = ConcurrentHashMap.newKeySet();
 
   private volatile Set<String> degradedIds = Set.of();
+  private volatile Set<String> avoidedIds = Set.of();
 
   /** The result of the last {@link #refreshMembers}. Memory and thread counts are planned on it. */
   private volatile List<WorkerCapacity> members = List.of();
@@ -114,10 +116,31 @@ public final class WorkerRegistry {
    * their copies. Ignores them all if they are many of {@code workerCount}.
    */
   public void setDegradedIds(Set<String> workerIds, int workerCount) {
-    degradedIds =
-        workerIds.size() <= Math.max(1, workerCount / MAX_DEGRADED_DIVISOR)
-            ? Set.copyOf(workerIds)
-            : Set.of();
+    degradedIds = areFewDegraded(workerIds.size(), workerCount) ? Set.copyOf(workerIds) : Set.of();
+  }
+
+  /** Returns whether it pays to move the rows of {@code degradedCount} of {@code workerCount}. */
+  public static boolean areFewDegraded(int degradedCount, int workerCount) {
+    return degradedCount <= Math.max(1, workerCount / MAX_DEGRADED_DIVISOR);
+  }
+
+  /**
+   * Returns the workers that should send only the rows that no other has: the draining and the
+   * isolated ones, and those with degraded disks, as of the last {@link #refreshAvoidedIds}.
+   */
+  public Set<String> getAvoidedIds() {
+    return avoidedIds;
+  }
+
+  public synchronized Set<String> refreshAvoidedIds() {
+    Set<String> ids = new HashSet<>(degradedIds);
+    for (WorkerCapacity worker : listReachableWorkers()) {
+      if (worker.draining()) {
+        ids.add(worker.workerId());
+      }
+    }
+    avoidedIds = Set.copyOf(ids);
+    return avoidedIds;
   }
 
   public Set<String> getDegradedIds() {

@@ -48,6 +48,9 @@ public final class AttemptRunner {
   /** Whether no fault has occurred since the splits were located. */
   private volatile boolean located;
 
+  /** The workers that were avoided when the splits were located. */
+  private volatile Set<String> avoidedIds = Set.of();
+
   /** Whether the job is held for an absent worker, and not for a changed file. */
   private volatile boolean heldForWorkers;
 
@@ -118,6 +121,14 @@ public final class AttemptRunner {
     return waitsForShards
         && shard.locations().stream()
             .noneMatch(location -> location.path().startsWith(Upload.PATH_PREFIX));
+  }
+
+  /**
+   * Returns whether the next attempt first moves splits from a newly avoided worker to replicas. In
+   * a search, the {@link SegmentCopier} does that.
+   */
+  public boolean needsRelocation() {
+    return job.options.readsRowValues() && !avoidedIds.containsAll(workers.getAvoidedIds());
   }
 
   /** As {@link #retryAttempt}, for an attempt that reads no shard, and so waits for none. */
@@ -201,11 +212,17 @@ public final class AttemptRunner {
 
   private void locateSplits() {
     source.checkUnchanged();
-    if (located) {
+    if (located && !needsRelocation()) {
       return;
     }
+    located = false;
     links.probeSuspects();
-    List<WorkerCapacity> members = workers.refreshMembers();
+    avoidedIds = workers.refreshAvoidedIds();
+    List<WorkerCapacity> members =
+        workers.refreshMembers().stream()
+            .map(worker ->
+                avoidedIds.contains(worker.workerId()) ? worker.withDraining(true) : worker)
+            .toList();
     // Encoding again can take minutes, and the leader would replace a driver that stays held.
     if (heldForWorkers && coversAllShards(members)) {
       heldForWorkers = false;

@@ -30,6 +30,7 @@ public final class JobDriver {
     ClusterSession session = new ClusterSession(context, job, kind.waitsForShards());
     boolean hasResult = false;
     try {
+      session.background.execute(new WorkerMonitor(session)::watchWorkers);
       R result = kind.computeResult(session, specification);
       hasResult = true;
       return result;

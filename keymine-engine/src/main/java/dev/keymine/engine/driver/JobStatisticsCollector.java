@@ -58,6 +58,9 @@ public final class JobStatisticsCollector {
   private Hold hold = new Hold(List.of(), /* lacksFiles= */ false, List.of());
 
   @GuardedBy("this")
+  private List<String> delayCauses = List.of();
+
+  @GuardedBy("this")
   private SearchProgress search = new SearchProgress(0, 0, -1, new ItemCounts(0, 0), -1);
 
   @GuardedBy("this")
@@ -157,6 +160,14 @@ public final class JobStatisticsCollector {
     }
   }
 
+  /** Sets the {@link JobProgress#holdCauses} for the time in which the job is not held. */
+  synchronized void setDelayCauses(List<String> causes) {
+    if (!causes.equals(delayCauses)) {
+      delayCauses = causes;
+      reportProgress();
+    }
+  }
+
   public synchronized void setSearchProgress(SearchProgress progress) {
     search = progress;
     reportProgress();
@@ -235,7 +246,7 @@ public final class JobStatisticsCollector {
               phase,
               hold.shardIds,
               hold.lacksFiles,
-              hold.causes,
+              hold.shardIds.isEmpty() ? delayCauses : hold.causes,
               search.finishedPivotCount,
               search.pivotCount,
               search.checkedLevel,

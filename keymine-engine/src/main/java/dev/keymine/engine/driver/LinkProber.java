@@ -22,10 +22,11 @@ import java.util.concurrent.CompletableFuture;
  * probed at once. Thread-safe.
  */
 public final class LinkProber {
-  /**
-   * A link that drops only full packets passes the transport's own probes, and fails much later.
-   */
+  /** Under load, and in a handshake, the transport itself waits for 20 s. */
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** For the links of a leaving worker, whose grace period must outlast several probes. */
+  static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
   private final JobContext job;
   private final WorkerRegistry workers;
@@ -47,7 +48,8 @@ public final class LinkProber {
    */
   public List<String> listReaderIds(Set<String> holderIds) {
     for (Link link : links.takeDueLinks()) {
-      Thread.startVirtualThread(() -> links.recordProbe(link, passesProbe(link), false));
+      Thread.startVirtualThread(
+          () -> links.recordProbe(link, passesProbe(link, PROBE_TIMEOUT), false));
     }
     Set<String> sourceIds = new HashSet<>(holderIds);
     sourceIds.add(job.driverId);
@@ -75,6 +77,18 @@ public final class LinkProber {
                 concurrency,
                 id -> transport.call(id, new ReadUsage(job.tag)))
             .keySet();
+    probeHolders(holderIds, suspects, PROBE_TIMEOUT);
+  }
+
+  /** Probes {@code link} to a leaving holder and, if it is cut, all other links to that holder. */
+  void probeForHandover(Link link) {
+    if (!passesProbe(link, HANDOVER_TIMEOUT) && !links.isCut(link)) {
+      links.recordProbe(link, /* hasPassed= */ false, /* hasFailedRead= */ false);
+      probeHolders(Set.of(link.holderId()), Set.of(), HANDOVER_TIMEOUT);
+    }
+  }
+
+  private void probeHolders(Set<String> holderIds, Set<Link> suspects, Duration timeout) {
     List<String> readerIds = workers.listReachableIds();
     List<Link> unknown =
         holderIds.stream()
@@ -83,9 +97,9 @@ public final class LinkProber {
             .toList();
     Futures.runForEach(
         unknown,
-        concurrency,
+        job.engineConfig.getCallConcurrency(),
         link -> {
-          boolean hasPassed = passesProbe(link);
+          boolean hasPassed = passesProbe(link, timeout);
           Futures.throwIfInterrupted();
           links.recordProbe(link, hasPassed, suspects.contains(link));
         });
@@ -101,13 +115,13 @@ public final class LinkProber {
   }
 
   /** A link of a worker that is lost itself passes, so that it is forgotten. */
-  private boolean passesProbe(Link link) {
+  private boolean passesProbe(Link link, Duration timeout) {
     if (!workers.listReachableIds().containsAll(List.of(link.readerId(), link.holderId()))) {
       return true;
     }
     CompletableFuture<?> reply = transport.send(link.readerId(), new ProbeLink(link.holderId()));
     try {
-      if (!Futures.awaitCompletion(reply, PROBE_TIMEOUT)) {
+      if (!Futures.awaitCompletion(reply, timeout)) {
         return false;
       }
       var _ = Futures.await(reply);

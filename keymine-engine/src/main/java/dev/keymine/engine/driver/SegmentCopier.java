@@ -1,5 +1,7 @@
 package dev.keymine.engine.driver;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.LinkTable;
 import dev.keymine.engine.cluster.SplitPlacement;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -54,6 +57,7 @@ final class SegmentCopier {
   private final Transport transport;
   private final SplitPlacement placement;
   private final TableCopies copies;
+  private final LinkProber links;
   private final long roundIntervalNanos;
   private final Map<CopyPlanner.Route, RouteBackoff> backoffs = new ConcurrentHashMap<>();
   private final Map<String, Long> reportedCounts = new HashMap<>();
@@ -76,11 +80,15 @@ final class SegmentCopier {
     this.transport = transport;
     this.placement = placement;
     this.copies = copies;
-    roundIntervalNanos =
-        Math.clamp(
-            job.engineConfig.copyDelay().toNanos() / 2,
-            MIN_ROUND_INTERVAL.toNanos(),
-            MAX_ROUND_INTERVAL.toNanos());
+    roundIntervalNanos = computeRoundIntervalNanos(job);
+    links = new LinkProber(job, workers, transport);
+  }
+
+  static long computeRoundIntervalNanos(JobContext job) {
+    return Math.clamp(
+        job.engineConfig.copyDelay().toNanos() / 2,
+        MIN_ROUND_INTERVAL.toNanos(),
+        MAX_ROUND_INTERVAL.toNanos());
   }
 
   /** Runs until the thread is interrupted, which also cancels the copies in progress. */
@@ -100,6 +108,7 @@ final class SegmentCopier {
   private void followChanges(CopyQueue queue) throws InterruptedException {
     List<WorkerCapacity> knownWorkers = List.of();
     Set<String> knownSlowIds = Set.of();
+    Set<String> knownAvoidedIds = Set.of();
     ReleaseReport report = ReleaseReport.IGNORED;
     long knownEndedCount = 0;
     long roundEndNanos = System.nanoTime();
@@ -109,13 +118,16 @@ final class SegmentCopier {
       long intervalNanos =
           roundIntervalNanos / (endedCount == knownEndedCount ? 1 : PROGRESS_SPEEDUP);
       boolean isLongJob = copies.isLongJob();
-      if (!isLongJob && reachable.stream().noneMatch(WorkerCapacity::draining)) {
+      Set<String> avoidedIds = workers.refreshAvoidedIds();
+      if (!isLongJob && avoidedIds.isEmpty()) {
         knownWorkers = List.of();
       } else if (!reachable.equals(knownWorkers)
+          || !avoidedIds.equals(knownAvoidedIds)
           || report.isOutdated()
           || !placement.speeds.listSlowIds().equals(knownSlowIds)
           || System.nanoTime() - roundEndNanos >= intervalNanos) {
         knownWorkers = reachable;
+        knownAvoidedIds = avoidedIds;
         knownSlowIds = placement.speeds.listSlowIds();
         knownEndedCount = endedCount;
         report = job.listener.startReleaseReport();
@@ -239,14 +251,16 @@ final class SegmentCopier {
     long startNanos = job.config.nanoClock().getAsLong();
     try {
       // The driver's client would blame the target for a source that does not answer.
-      transport.call(
-          route.targetId(),
-          new CopySegment(
-              new CopiedEncoding(encoding.id(), encoding.columns()),
-              segmentId,
-              job.snapshot.shards().get(SplitIds.getShardIndex(segmentId)).rowCount(),
-              route.sourceId(),
-              copy.urgent()));
+      awaitCopy(
+          route,
+          transport.send(
+              route.targetId(),
+              new CopySegment(
+                  new CopiedEncoding(encoding.id(), encoding.columns()),
+                  segmentId,
+                  job.snapshot.shards().get(SplitIds.getShardIndex(segmentId)).rowCount(),
+                  route.sourceId(),
+                  copy.urgent())));
       job.statistics.addCount("copied_segments", 1);
       if (copy.urgent()) {
         copyTimes.merge(
@@ -262,6 +276,36 @@ final class SegmentCopier {
         recordFailure(route, e);
       }
     }
+  }
+
+  /**
+   * Gives up a copy on a link that is cut. The transport takes up to 20 s to notice that, which a
+   * leaving source does not have, so the link of its overdue copy is probed.
+   */
+  private void awaitCopy(CopyPlanner.Route route, CompletableFuture<?> reply) {
+    LinkTable.Link link = new LinkTable.Link(route.targetId(), route.sourceId());
+    long probeNanos = System.nanoTime() + LinkProber.HANDOVER_TIMEOUT.toNanos();
+    boolean isProbed = false;
+    try {
+      while (!Futures.awaitCompletion(reply, MEMBERSHIP_POLL_INTERVAL)) {
+        if (workers.links.isCut(link)) {
+          throw new KeymineException(ErrorCode.UNAVAILABLE, "The link is cut");
+        }
+        if (!isProbed && System.nanoTime() - probeNanos >= 0 && isDraining(route.sourceId())) {
+          isProbed = true;
+          links.probeForHandover(link);
+        }
+      }
+      var _ = Futures.await(reply);
+    } finally {
+      reply.cancel(true);
+    }
+  }
+
+  /** Unlike the registry, this takes no isolated worker for draining. */
+  private boolean isDraining(String workerId) {
+    return job.listener.listLiveWorkers().stream()
+        .anyMatch(worker -> worker.draining() && worker.workerId().equals(workerId));
   }
 
   private void recordFailure(CopyPlanner.Route route, KeymineException failure) {

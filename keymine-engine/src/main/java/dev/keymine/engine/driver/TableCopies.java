@@ -128,17 +128,7 @@ final class TableCopies {
     workers.listReachableWorkers().stream()
         .filter(worker -> !worker.draining())
         .forEach(worker -> drainingIds.remove(worker.workerId()));
-    Set<String> earlierIds = workers.getDegradedIds();
-    Set<String> degradedIds = new HashSet<>(splitsByWorker.keySet());
-    degradedIds.removeIf(id -> !Objects.requireNonNull(splitsByWorker.get(id)).hasDegradedDisk());
-    workers.setDegradedIds(degradedIds, splitsByWorker.size());
-    for (String workerId : workers.getDegradedIds()) {
-      drainingIds.add(workerId);
-      if (!earlierIds.contains(workerId)) {
-        job.statistics.addCount("degraded_disks", 1);
-        job.log.logMessage("moves the rows of %s, whose disk is slow or fails".formatted(workerId));
-      }
-    }
+    drainingIds.addAll(workers.refreshAvoidedIds());
     return new SplitInventory(placement.layout, splitsByWorker, job.listener::getHost, drainingIds);
   }
 

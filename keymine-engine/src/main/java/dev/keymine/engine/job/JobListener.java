@@ -26,6 +26,9 @@ public interface JobListener {
     return ReleaseReport.IGNORED;
   }
 
+  /** Receives the draining workers that have rows without a copy, and do not answer the driver. */
+  default void reportUnreachableHolders(List<String> workerIds) {}
+
   /** Receives the whole levels so far, each time there are more of them and the search goes on. */
   default void reportInterimResult(JobOutcome outcome) {}
 

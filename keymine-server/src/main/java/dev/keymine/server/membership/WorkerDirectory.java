@@ -435,6 +435,14 @@ public final class WorkerDirectory {
             .allMatch(id -> isStaying(id) && isUnchanged(id, release.version()));
   }
 
+  /** Returns a live, leaving worker whose rows the driver of a running job cannot reach, if any. */
+  public synchronized Optional<String> findUnreachableLeavingHolder(JobRecord job) {
+    return findDriver(job).stream()
+        .flatMap(driver -> driver.unreachableHolderIds().stream())
+        .filter(id -> isAlive(id) && isLeaving(id))
+        .findFirst();
+  }
+
   /** The changes of an unknown worker are in no version. */
   private synchronized boolean isUnchanged(String workerId, MembershipVersion version) {
     Session session = sessions.get(workerId);

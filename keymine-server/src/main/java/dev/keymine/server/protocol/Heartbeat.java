@@ -30,8 +30,21 @@ public record Heartbeat(
     WorkerReport report,
     @Nullable Watermark watermark)
     implements Request<Heartbeat.Reply> {
-  /** A driver that the worker has started. */
-  public record Driver(DriverId id, @Nullable JobProgress progress, WorkerRelease release) {}
+  /**
+   * A driver that the worker has started.
+   *
+   * @param unreachableHolderIds the draining workers whose rows it needs, and which do not answer
+   *     it
+   */
+  public record Driver(
+      DriverId id,
+      @Nullable JobProgress progress,
+      WorkerRelease release,
+      List<String> unreachableHolderIds) {
+    public Driver(DriverId id, @Nullable JobProgress progress, WorkerRelease release) {
+      this(id, progress, release, List.of());
+    }
+  }
 
   /**
    * The complete set of drivers that the worker must run.

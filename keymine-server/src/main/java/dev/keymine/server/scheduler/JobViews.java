@@ -129,14 +129,20 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
               job.listVerdicts().size());
     }
     if (shownState == JobState.RUNNING) {
-      return describeLostShards(job);
+      String lostShards = describeLostShards(job);
+      return lostShards != null || holdCauses.isEmpty()
+          ? lostShards
+          : "The job may be delayed: " + joinCauses(holdCauses);
     }
     JobSnapshots snapshots =
         shownState == JobState.HELD ? state.findSnapshots(job.submission()) : null;
     if (snapshots == null) {
       return job.message();
     }
-    List<String> causes = holdCauses.isEmpty() ? describeCopies(snapshots, shardIds) : holdCauses;
+    return joinCauses(holdCauses.isEmpty() ? describeCopies(snapshots, shardIds) : holdCauses);
+  }
+
+  private static String joinCauses(List<String> causes) {
     return String.join("; ", causes.stream().limit(MAX_LISTED_CAUSE_COUNT).toList())
         + (causes.size() > MAX_LISTED_CAUSE_COUNT ? "; ..." : "");
   }

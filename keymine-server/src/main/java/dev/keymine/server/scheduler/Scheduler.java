@@ -55,6 +55,9 @@ public final class Scheduler {
   /** A held driver keeps its slot this long, so that a worker's restart preempts nothing. */
   private static final long HOLD_GRACE_MILLIS = 5_000;
 
+  /** A holder that no driver hears in time may only be busy, and the last driver needs time too. */
+  private static final int MAX_HANDOVER_MOVE_COUNT = 3;
+
   private static final System.Logger LOGGER = System.getLogger(Scheduler.class.getName());
 
   /**
@@ -95,6 +98,9 @@ public final class Scheduler {
    * reached the shards.
    */
   private final Map<String, Map<String, Integer>> holdCounts = new HashMap<>();
+
+  /** By job id and leaving worker, the drivers that were moved because they could not reach it. */
+  private final Map<List<String>, Integer> handoverMoveCounts = new HashMap<>();
 
   /** The jobs whose latest driver was on a leaving worker. */
   private final Set<String> displacedJobIds = new HashSet<>();
@@ -137,6 +143,10 @@ public final class Scheduler {
     holds.keySet().retainAll(activeIds);
     holdCounts.keySet().retainAll(activeIds);
     displacedJobIds.retainAll(activeIds);
+    handoverMoveCounts
+        .keySet()
+        .removeIf(
+            key -> !activeIds.contains(key.getFirst()) || !directory.isLeaving(key.getLast()));
     driverFailures.retainJobs(activeIds);
     retryTimesMillis.values().removeIf(timeMillis -> timeMillis <= nowMillis);
     MembershipVersion membershipVersion = directory.getVersion();
@@ -348,6 +358,17 @@ public final class Scheduler {
     }
     if (directory.isLeaving(workerId) && !listHosts().isEmpty()) {
       return new Command.Withdrawal(job.getDriverId(), lossCause, workerId + " is leaving");
+    }
+    String holderId = directory.findUnreachableLeavingHolder(job).orElse(null);
+    if (holderId != null
+        && listHosts().size() > 1
+        && handoverMoveCounts.merge(List.of(job.getId(), holderId), 1, Integer::sum)
+            <= MAX_HANDOVER_MOVE_COUNT) {
+      incrementHoldCount(job.getId(), workerId);
+      return new Command.Withdrawal(
+          job.getDriverId(),
+          WithdrawalCause.PREEMPTED,
+          "%s cannot reach %s, which is leaving".formatted(workerId, holderId));
     }
     long relocationMillis =
         RELOCATION_MILLIS << Math.min(getHoldCounts(job).getOrDefault(workerId, 0), 5);

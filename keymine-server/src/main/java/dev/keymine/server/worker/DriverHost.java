@@ -94,7 +94,9 @@ public final class DriverHost implements AutoCloseable {
 
   public synchronized List<Heartbeat.Driver> listDrivers() {
     return drivers.values().stream()
-        .map(driver -> new Heartbeat.Driver(driver.id, driver.progress, driver.release))
+        .map(driver ->
+            new Heartbeat.Driver(
+                driver.id, driver.progress, driver.release, driver.unreachableHolderIds))
         .toList();
   }
 
@@ -124,6 +126,7 @@ public final class DriverHost implements AutoCloseable {
     volatile boolean withdrawn;
     volatile @Nullable JobProgress progress;
     volatile WorkerRelease release = WorkerRelease.NONE;
+    volatile List<String> unreachableHolderIds = List.of();
 
     /** The result files that the leader may be fetching. */
     final Map<Integer, Delivery> deliveriesByIndex = new ConcurrentHashMap<>();
@@ -174,6 +177,11 @@ public final class DriverHost implements AutoCloseable {
           return !version.equals(membership.getVersion());
         }
       };
+    }
+
+    @Override
+    public void reportUnreachableHolders(List<String> workerIds) {
+      unreachableHolderIds = workerIds;
     }
 
     @Override

@@ -217,7 +217,7 @@ public final class EncodingProtocol {
   /** Renews the lease of a run, or fails with {@code STATE_LOST}. */
   public record GetRunStatus(JobTag tag) implements Request<RunStatus>, Relayable {}
 
-  public record RunStatus(long receivedBytes) implements RelayableReply {}
+  public record RunStatus(long receivedBytes, boolean hasDegradedDisk) implements RelayableReply {}
 
   /**
    * Releases the state of a run. If it is complete, also releases its staged shards, and the files

@@ -20,17 +20,8 @@ public final class SegmentProtocol {
   /** Asks for a worker's shards and segments of an encoding, and protects them from eviction. */
   public record ListSplits(String encodingId) implements Request<StoredSplits> {}
 
-  /**
-   * Splits of one encoding on one worker.
-   *
-   * @param hasDegradedDisk whether its disk is slow or has write errors; only in a reply to {@link
-   *     ListSplits}
-   */
-  public record StoredSplits(String encodingId, List<Integer> splitIds, boolean hasDegradedDisk) {
-    public StoredSplits(String encodingId, List<Integer> splitIds) {
-      this(encodingId, splitIds, /* hasDegradedDisk= */ false);
-    }
-  }
+  /** Splits of one encoding on one worker. */
+  public record StoredSplits(String encodingId, List<Integer> splitIds) {}
 
   /**
    * The shards of an unfinished job's snapshot that no live worker has. Until one does, nothing of

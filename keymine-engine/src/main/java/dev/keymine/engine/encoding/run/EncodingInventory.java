@@ -64,6 +64,8 @@ final class EncodingInventory {
   private final Map<ColumnVersion, ColumnHeader> donorHeaders = new HashMap<>();
   private final BitSet excludedCopies = new BitSet();
   private final List<String> stagingWorkerIds = new ArrayList<>();
+
+  /** Those with degraded disks, and those that the driver treats as draining. */
   private final Set<String> degradedWorkerIds = new HashSet<>();
 
   /** A version of a column, and the copies of shards that have it. */
@@ -76,6 +78,9 @@ final class EncodingInventory {
         WorkerRegistry.ofWorkers(
             workers.stream().sorted(Comparator.comparing(WorkerCapacity::workerId)).toList());
     memberIds = Set.copyOf(WorkerCapacity.listIds(workers));
+    workers.stream()
+        .filter(WorkerCapacity::draining)
+        .forEach(worker -> degradedWorkerIds.add(worker.workerId()));
     firstCopyIndexes = new int[snapshot.shards().size()];
     for (int i = 1; i < firstCopyIndexes.length; i++) {
       firstCopyIndexes[i] =
@@ -304,6 +309,14 @@ final class EncodingInventory {
     if (!locations.stream().allMatch(isAvoided)) {
       locations.removeIf(isAvoided);
     }
+  }
+
+  /** Returns whether a replica would replace {@code location} if its disk became degraded. */
+  synchronized boolean isReplaceable(int shardIndex, ShardLocation location) {
+    return !degradedWorkerIds.contains(location.workerId())
+        && listLiveLocations(shardIndex).stream()
+            .map(ShardLocation::workerId)
+            .anyMatch(id -> !id.equals(location.workerId()) && !degradedWorkerIds.contains(id));
   }
 
   /** Returns the encoding if a live copy of every shard has every column. */

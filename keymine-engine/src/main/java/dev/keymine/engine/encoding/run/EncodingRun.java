@@ -241,6 +241,9 @@ final class EncodingRun {
     }
     Shard shard = snapshot.shards().get(shardIndex);
     ShardLocation location = reuse.selection.locations().get(shardIndex);
+    if (inventory.isReplaceable(shardIndex, location)) {
+      participants.markReplaceable(location.workerId());
+    }
     try {
       ShardSummary summary =
           router.call(

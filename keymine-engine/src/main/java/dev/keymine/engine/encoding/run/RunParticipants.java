@@ -1,8 +1,10 @@
 package dev.keymine.engine.encoding.run;
 
+import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.PeriodicTask;
+import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodedColumn;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
@@ -65,6 +67,7 @@ final class RunParticipants {
   private final List<String> workerIds;
 
   private final Map<String, OpenedRun> openedRuns = new ConcurrentHashMap<>();
+  private final Set<String> replaceableIds = ConcurrentHashMap.newKeySet();
   private final Thread runThread = Thread.currentThread();
   private @Nullable PeriodicTask renewal;
   private volatile @Nullable KeymineException renewalFailure;
@@ -105,6 +108,11 @@ final class RunParticipants {
               runThread.interrupt();
             });
     return ownerIds.stream().map(id -> getOpenedRun(id).dictionaries()).toList();
+  }
+
+  /** Ends the run if the disk of {@code workerId} becomes degraded, so that the next avoids it. */
+  void markReplaceable(String workerId) {
+    replaceableIds.add(workerId);
   }
 
   /** Returns the index of an owner, or -1 for another worker. */
@@ -269,7 +277,17 @@ final class RunParticipants {
   }
 
   private void checkWorkers() {
-    runForWorkers(workerId -> router.call(workerId, new GetRunStatus(tag)));
+    Set<String> degradedIds = ConcurrentHashMap.newKeySet();
+    runForWorkers(workerId -> {
+      if (router.call(workerId, new GetRunStatus(tag)).hasDegradedDisk()) {
+        degradedIds.add(workerId);
+      }
+    });
+    if (WorkerRegistry.areFewDegraded(degradedIds.size(), workerIds.size())
+        && degradedIds.stream().anyMatch(replaceableIds::contains)) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE, "The disks of workerIds=" + degradedIds + " are slow or fail");
+    }
   }
 
   private void stopRenewal() {

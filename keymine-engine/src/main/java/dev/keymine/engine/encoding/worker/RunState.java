@@ -209,7 +209,7 @@ final class RunState implements JobRegistry.Resource {
   }
 
   RunStatus getStatus() {
-    return new RunStatus(receivedBytes.get());
+    return new RunStatus(receivedBytes.get(), context.disk().getHealth().isDegraded());
   }
 
   /** Sends {@code request} to an owner, or passes it to {@code handler} if that is this worker. */

@@ -93,8 +93,7 @@ final class SegmentOperators {
     return new StoredSplits(
         request.encodingId(),
         Stream.concat(shardIndexes, caches.segments().retainSegments(request.encodingId()).stream())
-            .toList(),
-        context.disk().getHealth().isDegraded());
+            .toList());
   }
 
   private SegmentChunk readChunk(ReadSegmentChunk request) {

@@ -120,6 +120,12 @@ final class Reducer {
     }
   }
 
+  /** Makes the stages use other workers for a while. */
+  void recordSlowness(long nowNanos) {
+    lastFailureNanos = nowNanos;
+    delayNanos = MAX_FAILURE_DELAY.toNanos();
+  }
+
   private static double computeCapacityBytes(long memoryBytes) {
     return new MemoryBudget(memoryBytes).getBytes(Use.TASK_RECORDS) / RecordLayout.MEMORY_FACTOR;
   }

@@ -45,6 +45,19 @@ final class ReducerChooser {
    *     take
    */
   @Nullable Reducer chooseReducer(double minTaskBytes, Predicate<Reducer> filter) {
+    return chooseReducer(minTaskBytes, maxMemberCount, filter);
+  }
+
+  /** Returns a worker without a task. {@code mayAddMember} lifts the stage's limit of reducers. */
+  @Nullable Reducer chooseIdleReducer(double minTaskBytes, boolean mayAddMember) {
+    return chooseReducer(
+        minTaskBytes,
+        mayAddMember ? Integer.MAX_VALUE : maxMemberCount,
+        reducer -> reducer.getTaskCount() == 0);
+  }
+
+  private @Nullable Reducer chooseReducer(
+      double minTaskBytes, int memberLimit, Predicate<Reducer> filter) {
     List<Reducer> usable = listUsableReducers();
     double maxCapacityBytes = 0;
     for (Reducer reducer : usable) {
@@ -61,7 +74,7 @@ final class ReducerChooser {
     for (Reducer reducer : usable) {
       boolean isMember = members.contains(reducer);
       int rank = 2 * reducer.getTaskCount() + (isMember ? 0 : 1);
-      if (rank < minRank && (isMember || memberCount < maxMemberCount) && filter.test(reducer)) {
+      if (rank < minRank && (isMember || memberCount < memberLimit) && filter.test(reducer)) {
         best = reducer;
         minRank = rank;
       }

@@ -247,20 +247,23 @@ public final class Shuffler {
 
   /**
    * Passes the only bucket of {@code plan} to {@code reduce}. That is called again only after it
-   * has thrown, since a single task is never raced.
+   * has thrown, which it does when it is interrupted because its reducer is slow.
    */
   public void shuffleToOneReducer(ShufflePlan plan, Consumer<LoadedTask> reduce) {
     if (plan.bucketBytes().length != 1) {
       throw new IllegalArgumentException(
           "Expected one bucket, but got " + plan.bucketBytes().length);
     }
-    shuffleRows(
-        plan,
-        task -> {
-          reduce.accept(task);
-          return task;
-        },
-        _ -> {});
+    try (Stage stage = openStage(plan)) {
+      stage.isExclusive = true;
+      stage.runPass(
+          task -> {
+            reduce.accept(task);
+            return task;
+          },
+          _ -> {},
+          /* isLast= */ true);
+    }
   }
 
   /**

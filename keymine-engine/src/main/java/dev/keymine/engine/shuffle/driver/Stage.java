@@ -43,6 +43,9 @@ public final class Stage implements AutoCloseable {
   /** Set before the first pass. */
   Supplier<StagePriority> priority = () -> StagePriority.NORMAL;
 
+  /** Whether a task is processed by one attempt at a time. Set before the first pass. */
+  boolean isExclusive;
+
   /** The share of the holders' memory that this stage was admitted with, until it is released. */
   private double admittedShare;
 

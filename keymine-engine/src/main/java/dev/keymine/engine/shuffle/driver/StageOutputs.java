@@ -3,6 +3,7 @@ package dev.keymine.engine.shuffle.driver;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.MemoryBudget.Use;
+import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
 import dev.keymine.engine.encoding.copy.SenderSpeeds;
@@ -154,19 +155,11 @@ final class StageOutputs {
   }
 
   /**
-   * Returns whether a holder that many workers cannot read, or whose disk is degraded, has given
-   * way to its copies.
+   * Returns whether an {@linkplain WorkerRegistry#getAvoidedIds avoided} holder has given way to
+   * its copies.
    */
   boolean hasReplacedHolder() {
-    return isReplaced(session.workers.links.getIsolatedIds()) || hasReplacedDisk();
-  }
-
-  /** As {@link #hasReplacedHolder}, for one whose reads are slow, and so do not fail. */
-  boolean hasReplacedDisk() {
-    return isReplaced(session.workers.getDegradedIds());
-  }
-
-  private boolean isReplaced(Set<String> workerIds) {
+    Set<String> workerIds = session.workers.getAvoidedIds();
     return coversTable
         && !workerIds.isEmpty()
         && workerIds.stream()

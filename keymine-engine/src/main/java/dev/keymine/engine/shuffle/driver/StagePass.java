@@ -34,6 +34,11 @@ final class StagePass<R> {
   /** A task is raced after this multiple of its expected time, plus {@code stragglerMargin}. */
   private static final int STRAGGLER_FACTOR = 3;
 
+  /**
+   * Of one attempt. Backups that keep failing must not end a job whose slow attempt would finish.
+   */
+  private static final int MAX_BACKUP_COUNT = 3;
+
   /** More consecutive refusals count as a failure, so that a hopeless job ends. */
   private static final int MAX_REFUSALS_PER_REDUCER = 8;
 
@@ -84,15 +89,19 @@ final class StagePass<R> {
     final long startNanos = System.nanoTime();
     @Nullable Thread thread;
 
-    /** The other running attempt at the same task. */
-    @Nullable Attempt rival;
+    /** The latest attempt that was started to race this one. */
+    @Nullable Attempt backup;
+
+    int backupCount;
+
+    @Nullable SpeedComparison comparison;
 
     boolean isBackup;
 
     /** Whether the outcome no longer counts, since a rival has won or the pass has ended. */
     boolean cancelled;
 
-    /** Whether it was interrupted because of a holder, so that its failure is not the reducer's. */
+    /** Whether it was interrupted in order to be repeated, which is no failure. */
     boolean abandoned;
 
     boolean raced;
@@ -127,12 +136,15 @@ final class StagePass<R> {
     pool.addPass(this);
   }
 
-  /** Commits one result, or throws one failure. Returns whether all tasks are committed. */
+  /** Commits at most one result, or throws one failure. Returns whether all tasks are committed. */
   boolean advancePass() {
     while (true) {
       Result<R> result = awaitResult();
       if (result != null) {
         return commitResult(result);
+      }
+      if (!needsOutputs()) {
+        return false;
       }
       StageOutputs packed = stage.packOutputs(this::planWave);
       synchronized (pool) {
@@ -142,6 +154,12 @@ final class StagePass<R> {
         queue = queue == null ? new TaskQueue(stage.sizing, packed.computeRangeBytes()) : queue;
         chooser.invalidateCandidates();
       }
+    }
+  }
+
+  private boolean needsOutputs() {
+    synchronized (pool) {
+      return outputs == null && (queue == null || queue.hasWaitingTasks() || needsBackup);
     }
   }
 
@@ -265,9 +283,9 @@ final class StagePass<R> {
     return queue != null && queue.isWarmingUp(stage.getReducerCount());
   }
 
-  /** Races each overdue task once, on a worker that has nothing else to do. */
+  /** Races overdue tasks on workers that have nothing else to do. */
   void startBackups() {
-    if (queue == null || queue.countTasks() == 1 || failure != null || needsBackup) {
+    if (queue == null || failure != null || needsBackup) {
       return;
     }
     // The tasks of a design are all large, so none is overdue before one has finished.
@@ -280,13 +298,30 @@ final class StagePass<R> {
       double allowedNanos =
           STRAGGLER_FACTOR * nanosPerWork * estimateWork(attempt.task)
               + session.config.stragglerMargin().toNanos();
-      if (attempt.raced || attempt.cancelled || nowNanos - attempt.startNanos < allowedNanos) {
+      if (attempt.cancelled
+          || attempt.abandoned
+          || attempts.contains(attempt.backup)
+          || attempt.backupCount == MAX_BACKUP_COUNT
+          || nowNanos - attempt.startNanos < allowedNanos) {
         continue;
       }
       Reducer reducer =
-          chooser.chooseReducer(attempt.task.bytes(), candidate -> candidate.getTaskCount() == 0);
-      if (reducer == null || outputs == null) {
-        needsBackup = reducer != null;
+          chooser.chooseIdleReducer(
+              attempt.task.bytes(), attempt.raced || chooser.countMembers() == 1);
+      if (reducer == null) {
+        return;
+      }
+      // The only task has no expected time, and one that outlasts its backup may just be long.
+      if ((attempt.raced || (attempt.loaded && queue.countTasks() == 1))
+          && !hasSlowReducer(attempt, reducer)) {
+        continue;
+      }
+      if (stage.isExclusive && attempt.loaded) {
+        abandonAttempt(attempt);
+        continue;
+      }
+      if (outputs == null) {
+        needsBackup = true;
         return;
       }
       if (!outputs.storesTask(attempt.task)) {
@@ -295,15 +330,58 @@ final class StagePass<R> {
       Attempt backup = new Attempt(attempt.task, reducer, outputs);
       backup.isBackup = true;
       backup.raced = true;
-      backup.rival = attempt;
       attempt.raced = true;
-      attempt.rival = backup;
+      attempt.backup = backup;
+      attempt.backupCount++;
       session.statistics.addCount("backups_started", 1);
       startAttempt(backup);
     }
   }
 
-  /** Returns null if the outputs must be packed first. */
+  /**
+   * Starts to compare the reducer of {@code attempt} with {@code other}, unless it is being
+   * compared.
+   */
+  private boolean hasSlowReducer(Attempt attempt, Reducer other) {
+    if (attempt.comparison == null || attempt.comparison.hasFailed()) {
+      attempt.comparison =
+          new SpeedComparison(session, attempt.workerId, other.capacity.workerId());
+    }
+    boolean isSlow = attempt.comparison.hasFoundSlowWorker();
+    if (isSlow) {
+      attempt.reducer.recordSlowness(System.nanoTime());
+    }
+    return isSlow;
+  }
+
+  /** Returns the other attempts at the task of {@code attempt} whose outcome still counts. */
+  private List<Attempt> listRivals(Attempt attempt) {
+    return !attempt.raced
+        ? List.of()
+        : attempts.stream()
+            .filter(other ->
+                !other.equals(attempt) && !other.cancelled && other.task.equals(attempt.task))
+            .toList();
+  }
+
+  /** In an exclusive stage, the first attempt that has the records is the only one to go on. */
+  private void recordLoad(Attempt attempt, LoadedTask task) {
+    attempt.loadedNanos = System.nanoTime();
+    attempt.needsOutputs = task.partial();
+    if (!stage.isExclusive) {
+      attempt.loaded = true;
+      return;
+    }
+    synchronized (pool) {
+      if (attempt.cancelled) {
+        throw new KeymineException(ErrorCode.CANCELLED, "Another attempt has loaded the task");
+      }
+      attempt.loaded = true;
+      listRivals(attempt).forEach(Attempt::cancelAttempt);
+    }
+  }
+
+  /** Returns null if the splits must be located, or the outputs packed, first. */
   private @Nullable Result<R> awaitResult() {
     synchronized (pool) {
       // The last commit, packing or failure may have freed tasks of this pass.
@@ -317,12 +395,12 @@ final class StagePass<R> {
           case null, default -> {}
         }
 
-        abandonSlowReads();
+        abandonReplacedHolders();
         if (attempts.isEmpty() && needsNextWave()) {
           outputs = null;
           stage.endWave();
         }
-        if (outputs == null && (queue == null || queue.hasWaitingTasks() || needsBackup)) {
+        if (needsOutputs() || session.attempts.needsRelocation()) {
           return null;
         }
         pool.dispatchTasksIfDue();
@@ -338,19 +416,25 @@ final class StagePass<R> {
     }
   }
 
-  /** Attempts that read from a slow disk would keep the slots of all reducers. */
-  private void abandonSlowReads() {
-    if (session.workers.getDegradedIds().isEmpty()) {
+  /**
+   * Attempts that read from such a holder keep their reducers' slots until they fail, or longer.
+   */
+  private void abandonReplacedHolders() {
+    if (session.workers.getAvoidedIds().isEmpty()) {
       return;
     }
-    outputs = outputs != null && outputs.hasReplacedDisk() ? null : outputs;
+    outputs = outputs != null && outputs.hasReplacedHolder() ? null : outputs;
     for (Attempt attempt : attempts) {
-      if (attempt.needsOutputs && !attempt.abandoned && attempt.outputs.hasReplacedDisk()) {
-        attempt.abandoned = true;
-        Objects.requireNonNull(attempt.thread).interrupt();
-        session.statistics.addCount("abandoned_tasks", 1);
+      if (attempt.needsOutputs && !attempt.abandoned && attempt.outputs.hasReplacedHolder()) {
+        abandonAttempt(attempt);
       }
     }
+  }
+
+  private void abandonAttempt(Attempt attempt) {
+    attempt.abandoned = true;
+    Objects.requireNonNull(attempt.thread).interrupt();
+    session.statistics.addCount("abandoned_tasks", 1);
   }
 
   /** The last tasks may take long, and another stage needs the holders' memory. */
@@ -397,9 +481,7 @@ final class StagePass<R> {
     try (JobLeases.Lease lease =
         session.leases.openLease(id -> new ReleaseLease(session.tag, id))) {
       LoadedTask task = attempt.outputs.loadTask(attempt.task, attempt.workerId, lease);
-      attempt.loadedNanos = System.nanoTime();
-      attempt.loaded = true;
-      attempt.needsOutputs = task.partial();
+      recordLoad(attempt, task);
       result = new Result<>(attempt.task, process.apply(task));
     } catch (RuntimeException | Error e) {
       cause = e;
@@ -407,6 +489,9 @@ final class StagePass<R> {
     logAttempt(attempt, cause);
     synchronized (pool) {
       attempts.remove(attempt);
+      if (attempt.comparison != null) {
+        attempt.comparison.close();
+      }
       attemptCounts.merge(attempt.reducer, -1, Integer::sum);
       attempt.reducer.removeTask(attempt.task.bytes());
       if (!attempt.cancelled && cause != null) {
@@ -432,9 +517,7 @@ final class StagePass<R> {
   }
 
   private void recordResult(Attempt attempt, Result<R> result) {
-    if (attempt.rival != null) {
-      attempt.rival.cancelAttempt();
-    }
+    listRivals(attempt).forEach(Attempt::cancelAttempt);
     if (attempt.isBackup) {
       session.statistics.addCount("backups_won", 1);
     }
@@ -448,9 +531,7 @@ final class StagePass<R> {
   }
 
   private void recordFailure(Attempt attempt, Throwable cause) {
-    if (attempt.rival != null) {
-      attempt.rival.rival = null;
-    } else {
+    if (listRivals(attempt).isEmpty()) {
       Objects.requireNonNull(queue).returnTask(attempt.task);
     }
     if (attempt.abandoned && KeymineException.from(cause).getCode() == ErrorCode.CANCELLED) {
