@@ -11,4 +11,4 @@ A check, listing or join moves to replicas likewise.
 
 **Test.** `AvoidedWorkerTest.endsTheReadsOfOpenStagesFromALeavingHolderWithoutARetry`.
 
-**Cost.** The tasks that were loading are repeated, also after `cluster drain`. A wave of a narrow shuffle that outlasts the release still fails, and is retried.
+**Cost.** The tasks that were loading are repeated, also after `cluster drain-worker`. A wave of a narrow shuffle that outlasts the release still fails, and is retried.
