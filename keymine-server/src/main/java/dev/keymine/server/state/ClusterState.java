@@ -419,7 +419,6 @@ public final class ClusterState implements ReplicatedState {
   private String changeState(Command command) {
     switch (command) {
       case Command.StartTerm(var epoch, var termId, var distrustsSize, var minJobEpoch) -> {
-        // A forced rejoin may have lost the registration of a worker.
         sizeUnconfirmed |= distrustsSize && termHistory.isOtherEpoch(epoch);
         jobs.raiseEpochs(termHistory.isOtherEpoch(epoch) ? minJobEpoch : 0);
         if (!termHistory.listEpochs().contains(epoch)) {

@@ -24,8 +24,8 @@ public sealed interface Command {
   /**
    * The first command of each leader. See {@link TermHistory}.
    *
-   * @param distrustsSize whether a change of the epoch voids the declared size; false in older log
-   *     entries
+   * @param distrustsSize whether a change of the epoch voids the declared size, since a forced
+   *     rejoin may have lost the registration of a worker; false in older log entries
    * @param minJobEpoch the epoch to which a change of {@code epoch} raises the active jobs; 0,
    *     which changes none, in older log entries
    */
