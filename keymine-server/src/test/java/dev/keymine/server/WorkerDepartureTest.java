@@ -22,7 +22,6 @@ import dev.keymine.rpc.Transport;
 import dev.keymine.server.node.WorkerNode;
 import dev.keymine.server.scheduler.JobViews;
 import dev.keymine.storage.spi.InputOptions;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
