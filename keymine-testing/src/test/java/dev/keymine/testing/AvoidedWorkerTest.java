@@ -139,6 +139,21 @@ class AvoidedWorkerTest {
   }
 
   @Test
+  void encodesWithoutAHolderThatAnswersOnlySmallRequests() throws IOException {
+    startCluster(2, FaultyCluster.COPY_DELAY);
+    cluster.network.setInterceptor(message -> {
+      if (message.targetId().equals(VICTIM_ID)
+          && !(message.request() instanceof EncodingProtocol.ListColumns
+              || message.request() instanceof EncodingProtocol.OpenRun)) {
+        throw FaultyNetwork.createFailure(message);
+      }
+      return cluster.network.deliverMessage(message);
+    });
+
+    assertThat(runSearch(WORKER_COUNT, 512).counters()).containsKey("retries");
+  }
+
+  @Test
   void movesAJoinFromASlowDiskToReplicasAndNamesTheDisk() throws IOException {
     startCluster(2, /* copyDelay= */ Duration.ZERO);
     RuleReport expected = runJoin("clean");

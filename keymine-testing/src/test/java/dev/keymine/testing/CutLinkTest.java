@@ -13,12 +13,17 @@ import dev.keymine.engine.driver.SearchConfig.ShuffleMode;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.runtime.ProbeLink;
 import dev.keymine.engine.shuffle.protocol.LoadTask;
+import dev.keymine.engine.shuffle.protocol.PullSlice;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,6 +113,34 @@ class CutLinkTest {
     }
 
     assertThat(runJob("job", mode).statistics().counters()).containsKey("retries");
+  }
+
+  /** On a real network, each retry costs a timeout. Here each finds one cut, as it does there. */
+  @Test
+  void findsTheCutsOfManyHoldersInFewRetries() throws IOException {
+    Set<List<String>> cutLinks =
+        IntStream.range(1, WORKER_COUNT - 1)
+            .mapToObj(index -> List.of(getWorkerId(index), getWorkerId(index + 1)))
+            .collect(Collectors.toSet());
+    AtomicBoolean failsNextRead = new AtomicBoolean(true);
+    Set<String> failedReaderIds = ConcurrentHashMap.newKeySet();
+    cluster.network.setInterceptor(message -> {
+      if (cutLinks.contains(List.of(message.sourceId(), message.targetId()))) {
+        if (message.request() instanceof ProbeLink.Echo) {
+          failsNextRead.set(true);
+          throw FaultyNetwork.createFailure(message);
+        }
+        if (message.request() instanceof PullSlice && failsNextRead.getAndSet(false)) {
+          failedReaderIds.add(message.sourceId());
+          throw FaultyNetwork.createFailure(message);
+        }
+      }
+      return cluster.network.deliverMessage(message);
+    });
+
+    runJob("job", ShuffleMode.NARROW);
+
+    assertThat(failedReaderIds).hasSizeBetween(2, 11);
   }
 
   private void cutHolder(int cutCount) {

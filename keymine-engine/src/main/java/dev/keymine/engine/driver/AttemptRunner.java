@@ -228,7 +228,16 @@ public final class AttemptRunner {
       heldForWorkers = false;
       job.statistics.clearUnreachableShards();
     }
-    source.locateSplits(members);
+    try {
+      source.locateSplits(members);
+    } catch (KeymineException e) {
+      // The controller of an encoding names no failed worker, and its next inventory may reach
+      // that.
+      if (e.getCode() == ErrorCode.UNAVAILABLE && e.getFailure().peerId() != null) {
+        links.pingWorkers();
+      }
+      throw e;
+    }
     located = true;
     if (!heldForReads) {
       job.statistics.clearUnreachableShards();

@@ -7,7 +7,6 @@ import dev.keymine.engine.cluster.LinkTable;
 import dev.keymine.engine.cluster.LinkTable.Link;
 import dev.keymine.engine.cluster.WorkerRegistry;
 import dev.keymine.engine.runtime.ProbeLink;
-import dev.keymine.engine.runtime.ReadUsage;
 import dev.keymine.rpc.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Finds out which links of a {@link LinkTable} are cut, and which workers can therefore read from
@@ -28,6 +28,10 @@ public final class LinkProber {
   /** For the links of a leaving worker, whose grace period must outlast several probes. */
   static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
+  /** All links of 64 workers. Each probe may need a new connection. */
+  private static final int MAX_FURTHER_LINK_COUNT = 4096;
+
+  private final Set<String> probedHolderIds = ConcurrentHashMap.newKeySet();
   private final JobContext job;
   private final WorkerRegistry workers;
   private final LinkTable links;
@@ -75,9 +79,33 @@ public final class LinkProber {
                     .distinct()
                     .toList(),
                 concurrency,
-                id -> transport.call(id, new ReadUsage(job.tag)))
+                id -> transport.call(id, ProbeLink.Echo.createPadded()))
             .keySet();
-    probeHolders(holderIds, suspects, PROBE_TIMEOUT);
+    probeHolders(addUnprobedHolders(holderIds), suspects, PROBE_TIMEOUT);
+  }
+
+  /** Finds the workers that are unresponsive, if only to requests with full packets. */
+  void pingWorkers() {
+    var _ =
+        workers.callResponsiveWorkers(
+            workers.listReachableIds(),
+            job.engineConfig.getCallConcurrency(),
+            id -> transport.call(id, ProbeLink.Echo.createPadded()));
+  }
+
+  /** A failure at a further holder suggests many cuts, of which each would take its own timeout. */
+  private Set<String> addUnprobedHolders(Set<String> holderIds) {
+    Set<String> ids = new HashSet<>(holderIds);
+    if (!holderIds.isEmpty()
+        && links.listCutLinks().stream().anyMatch(link -> !holderIds.contains(link.holderId()))) {
+      List<String> reachableIds = workers.listReachableIds();
+      reachableIds.stream()
+          .filter(id -> !probedHolderIds.contains(id))
+          .limit(MAX_FURTHER_LINK_COUNT / Math.max(1, reachableIds.size()))
+          .forEach(ids::add);
+    }
+    probedHolderIds.addAll(ids);
+    return ids;
   }
 
   /** Probes {@code link} to a leaving holder and, if it is cut, all other links to that holder. */

@@ -30,7 +30,6 @@ public final class LeaderClient {
   /** A heartbeat's long poll and an election timeout, so a responsive leader causes no probe. */
   private static final Duration SUCCESSOR_PROBE_INTERVAL = Duration.ofSeconds(3);
 
-  private static final Duration FULL_PACKET_TIMEOUT = Duration.ofSeconds(3);
   private static final int FULL_PACKET_PROBE_COUNT = 2;
 
   private final Transport transport;
@@ -113,19 +112,23 @@ public final class LeaderClient {
     try {
       Leader leader = resolveLeader();
       for (int count = 0; count < FULL_PACKET_PROBE_COUNT; count++) {
-        CompletableFuture<?> reply = transport.send(leader.id(), ProbeLink.Echo.createPadded());
-        try {
-          if (Futures.awaitCompletion(reply, FULL_PACKET_TIMEOUT)
-              || !leader.equals(findLeader(null))) {
-            return false;
-          }
-        } finally {
-          reply.cancel(true);
+        if (!failsLargeRequest(leader) || !leader.equals(findLeader(null))) {
+          return false;
         }
       }
       return true;
     } catch (KeymineException noLeader) {
       return false;
+    }
+  }
+
+  /** Has no timeout of its own, since the next request would get the stalled connection. */
+  private boolean failsLargeRequest(Leader leader) {
+    try {
+      var _ = transport.call(leader.id(), ProbeLink.Echo.createPadded());
+      return false;
+    } catch (KeymineException e) {
+      return e.getCode() == ErrorCode.UNAVAILABLE;
     }
   }
 

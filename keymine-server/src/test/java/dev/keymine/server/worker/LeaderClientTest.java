@@ -8,6 +8,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.ProbeLink;
 import dev.keymine.rpc.InMemoryTransport;
+import dev.keymine.rpc.Request;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.server.protocol.ConfirmLeader;
 import dev.keymine.server.protocol.FindDeletedSnapshots;
@@ -78,18 +79,18 @@ class LeaderClientTest {
   void givesUpIfOnlySmallRequestsReachTheLeader() {
     RequestRouter router = new RequestRouter();
     router.register(ConfirmLeader.class, _ -> confirmLeader("a"));
-    router.register(
-        FindDeletedSnapshots.class,
-        _ -> {
-          throw new KeymineException(ErrorCode.UNAVAILABLE, "No data for 5000 ms");
-        });
-    router.register(ProbeLink.Echo.class, _ -> Futures.await(new CompletableFuture<>()));
+    router.register(FindDeletedSnapshots.class, LeaderClientTest::failWithSilence);
+    router.register(ProbeLink.Echo.class, LeaderClientTest::failWithSilence);
     transport.addNode("a", router);
 
     assertThat(startRequest())
         .failsWithin(TIMEOUT)
         .withThrowableThat()
         .withMessageContaining("drops full packets");
+  }
+
+  private static <R> R failWithSilence(Request<R> request) {
+    throw new KeymineException(ErrorCode.UNAVAILABLE, "No reply to " + request.getClass());
   }
 
   /** Returns the id of the coordinator that answers. */
