@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 
 class DriverHostTest {
   private static final MembershipDelta NO_WORKERS =
-      new MembershipDelta(MembershipVersion.NONE, List.of());
+      new MembershipDelta(MembershipVersion.NONE, List.of(), List.of());
 
   @Test
   void reportsThePhaseStoreWithoutAnEstimateDuringTheDelivery() {
