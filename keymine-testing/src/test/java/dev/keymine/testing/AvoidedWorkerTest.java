@@ -46,6 +46,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ChecksThreadLeaks
 @Timeout(90)
 class AvoidedWorkerTest {
+  /** Exceeds every test, so that only an avoided holder has its rows copied. */
+  private static final Duration COPY_DELAY = Duration.ofHours(1);
+
   private static final int WORKER_COUNT = 4;
   private static final String VICTIM_ID = FaultyCluster.getWorkerId(2);
   private static final RandomTable TABLE = NearMissTable.create(new SplittableRandom(1), 2, "id-");
@@ -111,7 +114,7 @@ class AvoidedWorkerTest {
 
   @Test
   void movesASearchOfResidentRowsOffASlowReducer() throws IOException {
-    startCluster(1, FaultyCluster.COPY_DELAY);
+    startCluster(1, COPY_DELAY);
     blockOnSlowWorkers(
         1,
         message ->
@@ -124,7 +127,7 @@ class AvoidedWorkerTest {
 
   @Test
   void racesATaskAgainIfItsBackupIsOnASlowWorkerToo() throws IOException {
-    startCluster(1, FaultyCluster.COPY_DELAY);
+    startCluster(1, COPY_DELAY);
     blockOnSlowWorkers(2, message -> message.request() instanceof LoadTask);
 
     assertThat(runSearch(1, 1 << 20).counters().get("backups_started")).isGreaterThanOrEqualTo(2);
@@ -132,7 +135,7 @@ class AvoidedWorkerTest {
 
   @Test
   void movesARunningEncodingFromASlowDiskToReplicas() throws IOException {
-    startCluster(2, FaultyCluster.COPY_DELAY);
+    startCluster(2, COPY_DELAY);
     blockOnSlowDisk(EncodingProtocol.EncodeColumns.class);
 
     assertThat(runSearch(WORKER_COUNT, 512).counters()).containsKey("retries");
@@ -140,7 +143,7 @@ class AvoidedWorkerTest {
 
   @Test
   void encodesWithoutAHolderThatAnswersOnlySmallRequests() throws IOException {
-    startCluster(2, FaultyCluster.COPY_DELAY);
+    startCluster(2, COPY_DELAY);
     cluster.network.setInterceptor(message -> {
       if (message.targetId().equals(VICTIM_ID)
           && !(message.request() instanceof EncodingProtocol.ListColumns
@@ -168,7 +171,7 @@ class AvoidedWorkerTest {
   @ValueSource(ints = {1, 2})
   void endsTheReadsOfOpenStagesFromALeavingHolderWithoutARetry(int replicaCount)
       throws IOException {
-    startCluster(replicaCount, FaultyCluster.COPY_DELAY);
+    startCluster(replicaCount, COPY_DELAY);
     blockMessages(message -> {
       boolean isRead =
           message.request() instanceof PullSlice
@@ -187,7 +190,7 @@ class AvoidedWorkerTest {
 
   @Test
   void handsOverTheRowsOfAHolderThatOnlyTheDriverReaches() throws IOException {
-    startCluster(1, FaultyCluster.COPY_DELAY);
+    startCluster(1, COPY_DELAY);
     leavesAfterEncoding = true;
     blockMessages(message ->
         isVictimLeaving
