@@ -25,7 +25,6 @@ import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.WorkerRecord;
 import dev.keymine.server.worker.MembershipCache;
 import dev.keymine.storage.spi.Snapshot;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
