@@ -19,6 +19,7 @@ import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.ReleaseReport;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.rule.driver.RuleJob;
+import dev.keymine.engine.runtime.ReadUsage;
 import dev.keymine.engine.runtime.RunSpeedTest;
 import dev.keymine.engine.search.DiscoveryJob;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
@@ -146,7 +147,8 @@ class AvoidedWorkerTest {
     startCluster(2, COPY_DELAY);
     cluster.network.setInterceptor(message -> {
       if (message.targetId().equals(VICTIM_ID)
-          && !(message.request() instanceof EncodingProtocol.ListColumns
+          && !(message.request() instanceof ReadUsage
+              || message.request() instanceof EncodingProtocol.ListColumns
               || message.request() instanceof EncodingProtocol.OpenRun)) {
         throw FaultyNetwork.createFailure(message);
       }
