@@ -290,7 +290,9 @@ class RetryOutcomeTest {
       }
       HttpResponse<byte[]> response =
           httpClient.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-      Callable<?> fault = nextFault.getAndSet(null);
+      // A late poll of /health may belong to an earlier request.
+      Callable<?> fault =
+          exchange.getRequestMethod().equals("GET") ? null : nextFault.getAndSet(null);
       if (fault != null) {
         faultOutcome.complete(fault.call());
         return;

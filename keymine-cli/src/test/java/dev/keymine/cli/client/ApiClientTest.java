@@ -21,6 +21,7 @@ import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.rpc.security.NodeIdentity;
 import dev.keymine.server.http.ApiServer;
 import dev.keymine.server.service.ClusterService;
+import dev.keymine.server.service.NodeStatus;
 import dev.keymine.testsupport.Conditions;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
@@ -334,6 +335,7 @@ class ApiClientTest {
           }
         });
     ApiClient client = createClient(leader);
+    client.setRetryTimeout(Conditions.TIMEOUT);
 
     for (int i = 0; i < 2; i++) {
       assertThatThrownBy(() -> client.send(ApiRequest.create("DELETE", "jobs", "1")))
@@ -380,7 +382,10 @@ class ApiClientTest {
                     refusalCount.incrementAndGet();
                     throw new KeymineException(ErrorCode.DISK_FULL, "The disk is full");
                   }
-                  return User.ADMIN;
+                  // The client polls /health if its transfer takes long.
+                  return method.getName().equals("getNodeStatus")
+                      ? new NodeStatus("coordinator-0", true, true, null, null)
+                      : User.ADMIN;
                 });
     try (ApiServer server =
         ApiServer.start(
