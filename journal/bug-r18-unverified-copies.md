@@ -23,3 +23,13 @@ The leader reveals a result's checksum before its own last sync, so that its rea
 
 **Tests.** `GrowingFileTest.replacesACopyThatTheFollowersDiskHasDamaged`, `LocalFilesTest.discardsAFileThatTheDiskHasDamaged`, `UploadCorruptionTest.confirmsNoUploadThatTheOnlyWorkersDiskHasDamaged`, and two in `UploadStoreTest`. All failed before.
 They damage the file through the file system; no test has a disk that differs from its cache, or covers the backup's file.
+
+**Cost.** One sequential read of each copy from its disk, before the confirmation: 0.72 s for 515 MB on the test machine, by one run of `dd`. That was below the noise of whole commands there: three coordinators and two workers on
+three cores of a machine with a load of about 130, three alternating runs, seconds as a median with its range. No job with a result of gigabytes was timed; a restore stores its upload by the same code.
+
+| Command | 0.5.0 | Before | After |
+|---|---|---|---|
+| `upload` of 515 MB | 7.2 (5.3-13.2) | 6.7 (6.1-11.0) | 7.5 (5.3-12.1) |
+| `backup create` with it | 12.2 (11.0-17.9) | 13.8 (12.6-16.1) | 12.1 (11.4-14.2) |
+| `backup restore` of that | 8.5 (8.1-12.9) | 7.4 (6.5-9.0) | 6.7 (6.6-7.2) |
+| `job submit --wait` on two rows, nine runs | 0.78 (0.58-1.61) | 0.95 (0.58-1.68) | 0.66 (0.45-1.34) |
