@@ -50,3 +50,11 @@ A cancelled autovacuum starts again later, and repeats some of its work. A snaps
 | The same with 0.5.0, one run | Refused after 61 s | 410 ms |
 
 So the vacuum costs the writers one failed attempt of 10 ms.
+
+CPU seconds of `profile --max-lhs 0` on two shards of six columns, alternately and three times each, on those cores. The new build has X88's conversion, and unrelated fixes.
+
+| | 0.5.0 | After |
+|---|---|---|
+| 200 rows | 1.8 (1.7-2.0) | 1.9 (1.7-2.0) |
+| 2 million rows in UTF-8 | 8.2 (7.9-8.5) | 8.3 (8.3-8.8) |
+| The same in `WIN1252` | 7.9 (7.5-8.7) | 8.4 (8.4-8.8) |

@@ -18,7 +18,8 @@ Rejected:
 - Treating a special value as NULL in the search, which would lose a reference whose two sides have it.
 - `--union-by-name` for the temporary cluster, which would profile a missing column as NULL.
 
-A character that a multibyte encoding such as `EUC_JP` cannot convert still refuses its table.
+A character that a multibyte encoding such as `EUC_JP` cannot convert still refuses its table. A conversion on the worker would need tables that equal the server's, since a `DELETE` uses the text; that was not attempted.
+`PostgresEqualityTest.profilesATableWithoutItsColumnOfUnconvertibleMultibyteText` is expected to fail.
 
 ## Tests
 

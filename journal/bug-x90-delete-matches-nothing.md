@@ -13,7 +13,7 @@ Rejected: `SET TimeZone` in the file, which a `grep` for one shard drops, and wh
 ## Tests
 
 In `PostgresEqualityTest`, `deletesARowWithATimestampRangeInAnyTimeZone`, `deletesOnlyAnUnchangedValueWhoseTextDependsOnTheSession` and `listsAndDeletesEveryByteOfAnEncoding`;
-`PostgresTableTest.disablesTheTransactionTimeoutAndReadsAnInfiniteIntervalFromVersion17`. The statement for an infinite interval ran only in the tester's script, on PostgreSQL 18.
+`PostgresTableTest.disablesTheTransactionTimeoutAndReadsAnInfiniteIntervalFromVersion17`; `SqlConditionsTest`. The statement for an infinite interval ran only in the tester's script, on PostgreSQL 18.
 
 ## Cost
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.keymine.testsupport.DatabaseServer;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -419,5 +420,22 @@ class PostgresEqualityTest extends DatabaseEqualityContract {
           """)
   void findsAForeignKeyWithASpecialValue(String type, String referencedType, String literals) {
     assertFindsForeignKeyOnlyWithSpecialValue(type, referencedType, literals);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "X88", message = "has no equivalent in encoding")
+  void profilesATableWithoutItsColumnOfUnconvertibleMultibyteText() throws SQLException {
+    DatabaseServer server = shards.getServer(0);
+    server.execute("CREATE DATABASE japanese ENCODING 'EUC_JP' LOCALE 'C' TEMPLATE template0");
+    try (Connection connection = server.connect("japanese");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TABLE depots AS SELECT generate_series(1, 2) AS id, convert_from('\\xf5a1', 'EUC_JP') AS v");
+    }
+    String url = server.getUrl().replace(DatabaseServer.DATABASE, "japanese") + "?table=depots";
+    assertThat(
+            CommandResult.runCommand(Map.of(), "profile", url, "--exclude-columns", "v")
+                .assertSuccess())
+        .contains("2 rows");
   }
 }
