@@ -28,5 +28,5 @@ A holder is first pinged, so a crash, the usual cause of a failed read, causes n
 
 **Cost.** None without a failed read. After one, the retry waits for the probes, which is one timeout of about 5 s if a link drops packets, and each worker opens a connection to that holder.
 
-**What remains.** Without copies or replicas, as in a listing or a join, the few workers that reach the holder do all tasks. Cuts of different holders are found one failure at a time.
+**What remains.** Without copies or replicas, as in a listing or a join, the few workers that reach the holder do all tasks. The cuts of further holders are [found together](random-cuts-on-48-workers.md).
 The job's `message` now names those holders, and a check, listing or join [moves to replicas](bug-h61-slow-disk.md#the-rest-one-policy-and-the-only-task).

@@ -21,10 +21,11 @@ and its small ping makes the worker reachable again. A driver on the faulty work
 | The transport's probe | 9 KiB each way, which exceeds a jumbo frame. A request fails as on a link that drops everything |
 | A link's probe | It times out after 10 s |
 | The driver's ping of an unresponsive worker | 16 KiB each way, so the worker stays unresponsive. A driver on the faulty worker is then held, and moves |
+| An encoding | Its inventory has only small requests, so the run with 48 workers chose the faulty holder again and again. After an aborted run, the driver pings all workers. After two, it controls the run itself |
 | A worker's link to the leader | Heartbeats pass, so a driver would fetch its job for ever. After a failed request, the worker sends two large echoes between small requests. If only those fail, its driver fails, and the next one starts elsewhere |
 
-**Rejected.** To pad heartbeats: 18 MB/s at the leader of 1,000 workers. To pad only those of workers with a driver: the worker would be dead for 30 s, return, and get the same driver again.
+**Rejected.** To pad heartbeats: 18 MB/s at the leader of 1,000 workers. To pad only those of workers with a driver: the worker would be dead for 30 s, return, and get the same driver again. A timeout of 3 s for those echoes was tried, and found nothing: the second took the stalled connection of the first, and failed with it before its own timeout.
 
-**Tests.** `FullPacketTest`, `LeaderClientTest.givesUpIfOnlySmallRequestsReachTheLeader` and `CutLinkTest.takesALinkWhoseProbeHangsForCut`. In the tester's script, on a loaded machine, the four jobs now take 27, 22, 28 and 68 s, against 26, 22, 25 and 57 s with all packets dropped.
+**Tests.** `FullPacketTest`, two tests of encodings in `AvoidedWorkerTest`, `LeaderClientTest.givesUpIfOnlySmallRequestsReachTheLeader` and `CutLinkTest.takesALinkWhoseProbeHangsForCut`. In the tester's script, on a loaded machine, the four jobs now take 27, 22, 28 and 68 s, against 26, 22, 25 and 57 s with all packets dropped.
 
 **Cost.** A probe is seven packets each way instead of one, so a congested link loses more of them. Under load, a peer that the leader hears has 20 s in any case.

@@ -159,6 +159,23 @@ class AvoidedWorkerTest {
   }
 
   @Test
+  void encodesUnderTheDriverIfOnlyTheControllersLargeRequestsFail() throws IOException {
+    startCluster(1, COPY_DELAY);
+    // This id makes worker-1 the controller.
+    snapshot = cluster.createSnapshot("snapshot1");
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof EncodingProtocol.PrepareShard
+          && message.targetId().equals(VICTIM_ID)
+          && !message.sourceId().equals(DRIVER_ID)) {
+        throw FaultyNetwork.createFailure(message);
+      }
+      return cluster.network.deliverMessage(message);
+    });
+
+    assertThat(runSearch(WORKER_COUNT, 512).counters()).containsKey("retries");
+  }
+
+  @Test
   void movesAJoinFromASlowDiskToReplicasAndNamesTheDisk() throws IOException {
     startCluster(2, /* copyDelay= */ Duration.ZERO);
     RuleReport expected = runJoin("clean");

@@ -1,5 +1,7 @@
 package dev.keymine.engine.driver;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.cluster.SplitSource;
 import dev.keymine.engine.cluster.WorkerClient;
 import dev.keymine.engine.encoding.Encoding;
@@ -7,12 +9,20 @@ import dev.keymine.engine.encoding.run.EncodingDriver;
 import dev.keymine.engine.job.WorkerCapacity;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A driver's handle on the encoded snapshot. Only {@link #locateSplits} starts an encoding run. */
 public final class EncodedTable implements SplitSource {
+  /**
+   * After so many in a row, the driver controls the run, since a link of the controller may be at
+   * fault.
+   */
+  private static final int MAX_ABORTED_RUN_COUNT = 2;
+
+  private final AtomicInteger abortedRunCount = new AtomicInteger();
   private final JobContext job;
   private final WorkerClient client;
   final TableCopies copies;
@@ -33,11 +43,7 @@ public final class EncodedTable implements SplitSource {
   @Override
   public void locateSplits(List<WorkerCapacity> workers) {
     Encoding previous = encoding;
-    Encoding current =
-        copies.locateEncoding(
-            previous,
-            () ->
-                EncodingDriver.ensureEncoded(client, job.driverId, job.tag, job.snapshot, workers));
+    Encoding current = copies.locateEncoding(previous, () -> encodeShards(workers));
     current.receivedBytesByWorker().forEach(job.statistics::countReceivedBytes);
     current = extension.apply(current);
     if (previous == null || previous.id().equals(current.id())) {
@@ -47,6 +53,26 @@ public final class EncodedTable implements SplitSource {
       encoding = current;
     } else {
       replacement = current;
+    }
+  }
+
+  private Encoding encodeShards(List<WorkerCapacity> workers) {
+    try {
+      Encoding result =
+          EncodingDriver.ensureEncoded(
+              client,
+              job.driverId,
+              job.tag,
+              job.snapshot,
+              workers,
+              abortedRunCount.get() >= MAX_ABORTED_RUN_COUNT);
+      abortedRunCount.set(0);
+      return result;
+    } catch (KeymineException e) {
+      if (e.getCode() == ErrorCode.UNAVAILABLE && e.getFailure().peerId() != null) {
+        abortedRunCount.incrementAndGet();
+      }
+      throw e;
     }
   }
 

@@ -33,6 +33,17 @@ public final class EncodingDriver {
       JobTag tag,
       Snapshot snapshot,
       List<WorkerCapacity> liveWorkers) {
+    return ensureEncoded(transport, driverId, tag, snapshot, liveWorkers, /* controlsRun= */ false);
+  }
+
+  /** As the other overload. With {@code controlsRun}, {@code driverId} is the run's controller. */
+  public static Encoding ensureEncoded(
+      Transport transport,
+      String driverId,
+      JobTag tag,
+      Snapshot snapshot,
+      List<WorkerCapacity> liveWorkers,
+      boolean controlsRun) {
     if (snapshot.shards().isEmpty()) {
       return new Encoding(
           snapshot.id(),
@@ -43,8 +54,9 @@ public final class EncodingDriver {
     }
     return snapshot.hasSharedFiles()
         ? new SharedPlacement(transport, snapshot, liveWorkers)
-            .encodeWith(placed -> encodeAtLocations(transport, driverId, tag, placed, liveWorkers))
-        : encodeAtLocations(transport, driverId, tag, snapshot, liveWorkers);
+            .encodeWith(placed ->
+                encodeAtLocations(transport, driverId, tag, placed, liveWorkers, controlsRun))
+        : encodeAtLocations(transport, driverId, tag, snapshot, liveWorkers, controlsRun);
   }
 
   private static Encoding encodeAtLocations(
@@ -52,7 +64,8 @@ public final class EncodingDriver {
       String driverId,
       JobTag tag,
       Snapshot snapshot,
-      List<WorkerCapacity> liveWorkers) {
+      List<WorkerCapacity> liveWorkers,
+      boolean controlsRun) {
     EncodingInventory inventory =
         EncodingInventory.collectInventory(transport::call, snapshot, liveWorkers);
     Encoding encoding = inventory.findCompleteEncoding();
@@ -60,7 +73,9 @@ public final class EncodingDriver {
       // Drivers that see the same holders choose the same controller.
       List<String> holderIds = inventory.listHolders();
       String controllerId =
-          holderIds.get(Math.floorMod(snapshot.id().hashCode(), holderIds.size()));
+          controlsRun
+              ? driverId
+              : holderIds.get(Math.floorMod(snapshot.id().hashCode(), holderIds.size()));
       EncodeSnapshot request =
           new EncodeSnapshot(
               tag, driverId, snapshot, inventory.listLiveWorkers(), inventory.hasColumns());
