@@ -15,6 +15,9 @@ It needs as many virtual threads in one unloaded class as there are carriers. A 
 **Fix.** Every command starts `CarrierWatchdog`, a platform thread that runs an empty virtual thread every 2 s. While such a probe gets no carrier within 2 s, it doubles the scheduler's parallelism, and then restores it.
 The property tests start the same thread, and load no class in advance.
 
+The first version only raised the parallelism, and its test failed in 1 of 28 runs with 16,384 allowed carriers and no new one. `ForkJoinPool` starts a thread only for a queue that was nearly empty or has become full,
+and the probes' queue is shared with other threads. The watchdog now queues empty threads until the pool grows, and the test first puts threads in every queue.
+
 **Rejected.** More carriers from the start would only make the deadlock rarer. Loading all classes would have to include those of the libraries, and would delay every start.
 
 **Test.** `ClassLoadingDeadlockTest` builds the cycle in a JVM with two carriers, with a class initializer and a monitor of its own in the place of the `Cleaner`'s. Without the watchdog, the class was still not loaded after a minute.

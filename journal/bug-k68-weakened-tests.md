@@ -4,7 +4,7 @@
 
 | Id | What was lost | Now | Planted fault that it shows |
 |---|---|---|---|
-| R51 | `NextNightBandTest` needed only 3 interim results of the background pass | It needs 20 again, and has 31 to 40, since the pivots wait on two nights of three. Twenty further nights must each have one | The pass reports only some results; it drops its agree sets |
+| R51 | `NextNightBandTest` needed only 3 interim results of the background pass | It needs 20 again, and has 31 to 42, since the pivots wait on two nights of three. Twenty further nights must each have one | The pass reports only some results; it drops its agree sets |
 | R53, R55 | `StageFaultMatrixTest` had that pass in one workload, and all fault suites copied after 60 s | Every table gets each of the twelve faults beside the pass. Copies start after 10 s, except in `FaultScenarioTest`, which expects held jobs | The pass fails after any retry |
 | R57 | `WebFailoverTest` accepted any sign-in at the former leader | Only after a further term in its log. `DeposedLeaderSessionTest` takes a leader's majority away, and finds no sign-in granted | No read barrier; a term that outlasts the leadership |
 | R59 | `WebPageTest` accepted any violating group as a rule's example | That stays. `WebRulesTest` requires the exact rows where one group violates the rule | |

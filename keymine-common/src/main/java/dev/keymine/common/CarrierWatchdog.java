@@ -17,6 +17,10 @@ public final class CarrierWatchdog {
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
 
   private static final int MAX_CARRIER_COUNT = 1 << 14;
+
+  /** The most empty threads that are queued between two probes. */
+  private static final int MAX_FILLER_COUNT = 1 << 12;
+
   private static final AtomicBoolean IS_STARTED = new AtomicBoolean();
 
   private CarrierWatchdog() {}
@@ -55,9 +59,21 @@ public final class CarrierWatchdog {
     try {
       do {
         scheduler.setParallelism(Math.min(2 * scheduler.getParallelism(), MAX_CARRIER_COUNT));
+        startCarrier(scheduler);
       } while (!runProbe());
     } finally {
       scheduler.setParallelism(initialCount);
+    }
+  }
+
+  /**
+   * The scheduler starts a carrier only if the queue of a new thread was nearly empty, or is now
+   * full. That carrier then starts the others.
+   */
+  private static void startCarrier(VirtualThreadSchedulerMXBean scheduler) {
+    int poolSize = scheduler.getPoolSize();
+    for (int i = 0; i < MAX_FILLER_COUNT && scheduler.getPoolSize() <= poolSize; i++) {
+      var _ = Thread.startVirtualThread(() -> {});
     }
   }
 

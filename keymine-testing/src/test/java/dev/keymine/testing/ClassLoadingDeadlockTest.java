@@ -22,6 +22,9 @@ class ClassLoadingDeadlockTest {
   /** The queued ones take the first carriers that are added. */
   private static final int WAITER_COUNT = 3 * CARRIER_COUNT;
 
+  /** These fill every queue of the scheduler, which starts a carrier only for a short queue. */
+  private static final int SUBMITTER_COUNT = 500;
+
   @Test
   void loadsAClassThatNeedsAMonitorWhoseNextOwnerHasNoCarrier(@TempDir Path directory)
       throws IOException, InterruptedException {
@@ -57,6 +60,9 @@ class ClassLoadingDeadlockTest {
           var _ = Thread.startVirtualThread(Deadlock::useClass);
         }
         waitUntil(() -> scheduler.getMountedVirtualThreadCount() >= CARRIER_COUNT);
+        for (int i = 0; i < SUBMITTER_COUNT; i++) {
+          Thread.ofPlatform().start(() -> Thread.startVirtualThread(() -> {})).join();
+        }
       }
       if (loader.join(Duration.ofMinutes(1))) {
         waitUntil(
