@@ -154,6 +154,18 @@ class RetryOutcomeTest {
   }
 
   @Test
+  void returnsAValidTokenThatTheLeaderHasGenerated() throws Exception {
+    api.addUser("{'name': 'ana'}");
+
+    JsonObject response =
+        sendWithLostResponse(
+            ApiRequest.create("POST", "users", "ana", "token").withBody(new JsonObject()),
+            () -> true);
+
+    assertThat(api.getStatus("/user", response.getString("token"))).isEqualTo(200);
+  }
+
+  @Test
   void returnsItsSnapshotOfATableThatHasChangedSinceButRefusesARerun() throws Exception {
     JsonObject snapshot =
         sendWithLostResponse(

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record IdempotentRequest(ClusterService service, Route route, String requestKey)
     implements Route.Action {
-  static final String KEY_HEADER = "Idempotency-Key";
+  private static final String KEY_HEADER = "Idempotency-Key";
 
   /** 128 bits. */
   private static final int KEY_LENGTH = 32;

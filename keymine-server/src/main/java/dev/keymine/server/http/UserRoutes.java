@@ -2,14 +2,14 @@ package dev.keymine.server.http;
 
 import dev.keymine.client.json.ClusterJson;
 import dev.keymine.client.json.JsonObject;
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.service.ClusterService;
 import dev.keymine.server.service.UserOperations;
+import dev.keymine.server.state.RequestKey;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Manages users and their tokens, and confirms them after a restore. */
 record UserRoutes(ClusterService service) {
@@ -42,9 +42,12 @@ record UserRoutes(ClusterService service) {
         exchange
             .readBody()
             .allowOnly("name", "admin", "high_priority", "paths", "monitor", "token");
-    String token = selectToken(exchange, body);
-    manageUsers(exchange).addUser(ClusterJson.decodeUser(body.getString("name"), body), token);
-    exchange.sendJson(new JsonObject().set("token", token));
+    setToken(
+        exchange,
+        body,
+        token ->
+            manageUsers(exchange)
+                .addUser(ClusterJson.decodeUser(body.getString("name"), body), token));
   }
 
   private void revokeUser(Exchange exchange) {
@@ -53,9 +56,10 @@ record UserRoutes(ClusterService service) {
   }
 
   private void rotateToken(Exchange exchange) throws IOException {
-    String token = selectToken(exchange, exchange.readBody().allowOnly("token"));
-    manageUsers(exchange).rotateToken(exchange.pathVariable(), token);
-    exchange.sendJson(new JsonObject().set("token", token));
+    setToken(
+        exchange,
+        exchange.readBody().allowOnly("token"),
+        token -> manageUsers(exchange).rotateToken(exchange.pathVariable(), token));
   }
 
   private void setPermissions(Exchange exchange) throws IOException {
@@ -86,16 +90,20 @@ record UserRoutes(ClusterService service) {
   }
 
   private static void replayToken(Exchange exchange, String reply) throws IOException {
-    exchange.sendJson(new JsonObject().set("token", selectToken(exchange, exchange.readBody())));
+    exchange.sendJson(new JsonObject().set("token", exchange.readBody().getString("token")));
   }
 
-  private static String selectToken(Exchange exchange, JsonObject body) {
-    if (!body.hasValue("token")
-        && exchange.request().getHeaders().contains(IdempotentRequest.KEY_HEADER)) {
-      throw new KeymineException(
-          ErrorCode.INVALID_ARGUMENT,
-          "With an Idempotency-Key, 'token' is required: a generated one could not be sent again");
-    }
-    return Objects.requireNonNullElseGet(body.findString("token"), Identifiers::generateToken);
+  /** A generated token could not be sent again, so its request has no key. */
+  private static void setToken(Exchange exchange, JsonObject body, Consumer<String> change)
+      throws IOException {
+    String chosen = body.findString("token");
+    String token = Objects.requireNonNullElseGet(chosen, Identifiers::generateToken);
+    exchange.sendJson(
+        RequestKey.callWithKey(
+            chosen == null ? null : RequestKey.findCurrent(),
+            () -> {
+              change.accept(token);
+              return new JsonObject().set("token", token);
+            }));
   }
 }
