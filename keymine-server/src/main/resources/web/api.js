@@ -86,7 +86,7 @@ export function fetchHealth() {
   return fetch('/health', {signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS)}).then((response) => response.json()).catch(() => ({}));
 }
 
-async function isReadyLeader() {
+export async function isReadyLeader() {
   const {leader, ready} = await fetchHealth();
   return Boolean(leader && ready);
 }

@@ -1,6 +1,6 @@
 // Sign-in and routing. A view is called with a context: {container, segments, query, signal, user}.
 
-import {fetchHealth, fetchJson} from './api.js';
+import {ApiError, fetchHealth, fetchJson} from './api.js';
 import {createCard, createField, createHint, createLinks, createSubmitButton} from './components.js';
 import {html, patchChildren, setChildren} from './dom.js';
 import {startFocusTracking} from './focus.js';
@@ -22,6 +22,9 @@ const SECTIONS = new Map([
   ['upload', {label: 'Upload', showList: showUploadForm}],
   ['submit', {label: 'New job', showList: showSubmitForm}],
 ]);
+
+/** A follower that names the failed coordinator as the leader for this long has heard from it since. */
+const LEADER_CONFIRMATION_MILLIS = 5000;
 
 let user = null;
 let viewController = new AbortController();
@@ -86,19 +89,27 @@ function showHeader(currentSection) {
 
 /** Only the leader accepts a token, and each coordinator is another origin, so a token typed elsewhere would be lost. */
 function waitForLeader(container, signal) {
+  const failedUrl = new URLSearchParams(location.search).get('failed_url');
+  let failedLeaderSinceMillis = null;
+  const showWait = (...hint) => patchChildren(container, html('div', {class: 'sign-in'}, createCard('Sign in', createHint(hint), html('progress'))));
   return startPolling(signal, async () => {
-    const {leader: isLeader, leader_url: leaderUrl} = await fetchHealth();
-    if (isLeader || signal.aborted) {
+    const {leader: isLeader, leader_url: leaderUrl, coordinator_urls: coordinatorUrls} = await fetchHealth();
+    if (signal.aborted) {
+      return true;
+    } else if (!coordinatorUrls) {
+      showWait('The page retries until this coordinator answers.');
+      throw new ApiError({code: 'unavailable', message: 'The coordinator did not answer.'});
+    }
+    setCoordinatorUrls(coordinatorUrls);
+    if (isLeader) {
       return true;
     }
+    failedLeaderSinceMillis = leaderUrl === failedUrl ? failedLeaderSinceMillis ?? performance.now() : null;
     const link = leaderUrl && `${leaderUrl}/${location.hash}`;
-    if (link && location.pathname === '/' && leaderUrl !== new URLSearchParams(location.search).get('failed_url')) {
+    if (link && location.pathname === '/' && (leaderUrl !== failedUrl || performance.now() - failedLeaderSinceMillis >= LEADER_CONFIRMATION_MILLIS)) {
       location.replace(link);
     }
-    patchChildren(container, html('div', {class: 'sign-in'}, createCard('Sign in',
-        createHint('This coordinator is not the leader. The page waits for the next one. ',
-            link && html('a', {href: link}, `Try ${new URL(leaderUrl).host}.`)),
-        html('progress'))));
+    showWait('This coordinator is not the leader. ', link ? html('a', {href: link}, `Try ${new URL(leaderUrl).host}.`) : 'The page waits for the next one.');
     return false;
   });
 }

@@ -1,9 +1,11 @@
 // Elements that several views share.
 
 import {html, setChildren} from './dom.js';
-import {escapeInvisible} from './format.js';
+import {escapeInvisible, escapeName} from './format.js';
 
 const PAGE_SIZE = 100;
+
+export const EMPTY_PAGE_TEXT = 'This page is past the end of the list.';
 
 /** Equal NULLs, the default, exempt no row. */
 const NULL_MODE_SUFFIXES = {distinct: ' (NULLs distinct)', skip: ' (skipping rows with a NULL in the LHS)'};
@@ -30,7 +32,7 @@ export function createBadge(state, label = state) {
 
 export function createColumnList(names) {
   return html('span', {class: 'columns'},
-      names.map((name) => html('code', {class: 'column'}, escapeInvisible(name))));
+      names.map((name) => html('code', {class: 'column'}, escapeName(name))));
 }
 
 /** Names a dependency, or a key if `rhs` is null. */
@@ -63,13 +65,19 @@ export function createPageLink(label, href) {
   return html('a', {class: 'button', href: href || null, tabindex: !href && -1, 'aria-disabled': !href && 'true'}, label);
 }
 
+/** Returns the offset of the page before the one at `offset`, which may be past `rowCount`. */
+export function computePreviousOffset(offset, rowCount, pageSize) {
+  return Math.max(0, Math.min(offset, rowCount) - pageSize);
+}
+
 /** As createTable, with pages of rows. `query` has the offset, and `linkToOffset` returns the link of another page. */
-export function createPagedTable(query, linkToOffset, columns, rows, ...tableOptions) {
-  const offset = Number(query.get('offset')) || 0;
-  const createLink = (label, pageOffset) => createPageLink(label, pageOffset >= 0 && pageOffset < rows.length && linkToOffset(pageOffset));
+export function createPagedTable(query, linkToOffset, columns, rows, emptyText, tableClass) {
+  const offset = Math.max(0, Number(query.get('offset')) || 0);
   return [
-    rows.length > PAGE_SIZE && html('div', {class: 'pager'}, createLink('Previous', offset - PAGE_SIZE), createLink('Next', offset + PAGE_SIZE)),
-    createTable(columns, rows.slice(offset, offset + PAGE_SIZE), ...tableOptions),
+    (rows.length > PAGE_SIZE || offset > 0) && html('div', {class: 'pager'},
+        createPageLink('Previous', offset > 0 && linkToOffset(computePreviousOffset(offset, rows.length, PAGE_SIZE))),
+        createPageLink('Next', offset + PAGE_SIZE < rows.length && linkToOffset(offset + PAGE_SIZE))),
+    createTable(columns, rows.slice(offset, offset + PAGE_SIZE), rows.length > 0 ? EMPTY_PAGE_TEXT : emptyText, tableClass),
   ];
 }
 
@@ -98,7 +106,7 @@ export function createField(label, control) {
 /** Takes [value, label] pairs. */
 export function createSelect(name, options, selectedValue) {
   return html('select', {name}, options.map(([value, label]) =>
-    html('option', {value, selected: value === selectedValue}, escapeInvisible(label))));
+    html('option', {value, selected: value === selectedValue}, escapeName(label))));
 }
 
 export function listNameOptions(names) {
@@ -132,7 +140,7 @@ export function createColumnPicker(name, label, columnNames, initialNames = [], 
       renderSelection();
       select.focus();
     },
-  }, html('bdi', {}, escapeInvisible(columnName)), ' ×')));
+  }, html('bdi', {}, escapeName(columnName)), ' ×')));
   select.setAttribute('aria-label', label);
   const addShownColumn = () => {
     for (const columnName of getSelection()) {

@@ -50,8 +50,16 @@ export function formatLevels(levels) {
  * characters that are part of ordinary spelling or of an emoji stay.
  */
 export function escapeInvisible(text) {
-  return text.replace(INVISIBLE_PATTERN,
-      (character, retained) => retained ?? `\\u${character.codePointAt(0).toString(16).padStart(4, '0')}`);
+  return text.replace(INVISIBLE_PATTERN, (character, retained) => retained ?? escapeCharacter(character));
+}
+
+/** As escapeInvisible, and also for the spaces that a browser collapses or draws like another one. */
+export function escapeName(name) {
+  return escapeInvisible(name).replace(/^ | $| (?= )|(?<= ) |[^\P{Zs} ]/gu, escapeCharacter);
+}
+
+function escapeCharacter(character) {
+  return `\\u${character.codePointAt(0).toString(16).padStart(4, '0')}`;
 }
 
 export function formatPath(...segments) {

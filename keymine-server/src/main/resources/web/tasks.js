@@ -1,5 +1,6 @@
 // Asynchronous work of the views, and the display of its failures.
 
+import {isReadyLeader} from './api.js';
 import {html, patchChildren} from './dom.js';
 import {escapeInvisible, formatQuery} from './format.js';
 import {replaceOptionNames} from './labels.js';
@@ -39,7 +40,30 @@ export function navigateTo(link) {
   }
 }
 
-export function showError(error) {
+/** Returns a function that opens a link, unless the user has left the current view by then. */
+export function createNavigator() {
+  const view = document.getElementById('view').firstChild;
+  return (link) => {
+    if (view.isConnected) {
+      location.hash = link;
+    }
+  };
+}
+
+/** Follows a link to another coordinator, unless only the browser's connection to this one had failed. */
+async function leaveCoordinator(event) {
+  event.preventDefault();
+  const {href} = event.currentTarget;
+  if (await isReadyLeader()) {
+    showError(new Error('This coordinator is the leader, and answers again. Repeat the last action.'));
+  } else {
+    signOut();
+    location.assign(href);
+  }
+}
+
+/** `advice` follows the message. */
+export function showError(error, advice = null) {
   if (error.name === 'AbortError') {
     return;
   }
@@ -52,8 +76,8 @@ export function showError(error) {
   // A follower may not have noticed the failure yet, and would redirect back to this coordinator.
   const query = formatQuery({failed_url: location.origin});
   const links = (error.leaderUrl ? [error.leaderUrl] : otherUrls)
-      .map((url) => [' ', html('a', {href: `${url}/${query}${location.hash}`, onclick: signOut}, `Continue on ${new URL(url).host}.`)]);
-  patchChildren(alert, formatError(error.message), links);
+      .map((url) => [' ', html('a', {href: `${url}/${query}${location.hash}`, onclick: leaveCoordinator}, `Continue on ${new URL(url).host}.`)]);
+  patchChildren(alert, formatError(error.message), advice, links);
   // A poll repeats its error, which must not keep the user from scrolling.
   if (alert.hidden) {
     alert.hidden = false;
@@ -71,7 +95,7 @@ export function createActionListener(action) {
     try {
       await action();
     } catch (error) {
-      showError(error);
+      showError(error, error.isFromLeader && !/\bretry\b/i.test(error.message) && ' (This may be temporary. Try again.)');
     } finally {
       button.disabled = false;
     }

@@ -1,7 +1,7 @@
 // Trees of boxes, drawn left to right, such as the top dependencies from the table's best key.
 
 import {svg} from '../dom.js';
-import {escapeInvisible, formatCount, formatEstimate} from '../format.js';
+import {escapeName, formatCount, formatEstimate} from '../format.js';
 
 const BOX_WIDTH = 252;
 const COLUMN_GAP = 36;
@@ -56,7 +56,7 @@ export function createBox(titleNames, subtitle, bodyNames, link, kind) {
     ...splitLine(subtitle).map((text) => ({text, cssClass: 'subtitle'})),
     ...wrapNames(bodyNames, MAX_BODY_LINES).map((text) => ({text, cssClass: 'body'})),
   ];
-  const tooltip = escapeInvisible([titleNames, bodyNames].map((names) => names.join(', ')).filter(Boolean).join(' → '));
+  const tooltip = [titleNames, bodyNames].map((names) => names.map(escapeName).join(', ')).filter(Boolean).join(' → ');
   return {lines, tooltip, link, kind, height: lines.length * LINE_HEIGHT + 2 * PADDING - 4, children: []};
 }
 
@@ -67,7 +67,7 @@ function fitsLine(text) {
 /** Packs names into lines; the last one counts those beyond `maxLineCount`. */
 function wrapNames(names, maxLineCount) {
   const lines = [];
-  for (const name of names.map(escapeInvisible)) {
+  for (const name of names.map(escapeName)) {
     if (lines.length > 0 && fitsLine(`${[...lines.at(-1), name].join(', ')},`)) {
       lines.at(-1).push(name);
     } else {

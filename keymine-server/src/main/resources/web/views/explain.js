@@ -9,8 +9,8 @@ import {navigateTo, showError} from '../tasks.js';
 import {createListRowsButton} from './rule-forms.js';
 import {createValue} from './values.js';
 
-/** Creates the form, whose check has its own URL under the path `segments`. */
-export function createExplainPanel(segments, snapshot, query, signal, defaultNulls = 'equal') {
+/** Creates the form, whose check has its own URL under the path `segments`. `fetchRules` returns the known real rules. */
+export function createExplainPanel(segments, snapshot, query, signal, defaultNulls = 'equal', fetchRules = async () => []) {
   const names = snapshot.columns.filter((column) => !column.unsupported_reason).map(({name}) => name);
   const lhs = createColumnPicker('lhs', 'LHS', names, query.getAll('lhs'));
   const outcome = html('div', {'aria-live': 'polite'});
@@ -18,7 +18,7 @@ export function createExplainPanel(segments, snapshot, query, signal, defaultNul
     const body = {snapshot_id: query.get('id') ?? snapshot.id, lhs: query.getAll('lhs'), rhs: query.get('rhs'), nulls: query.get('nulls')};
     setChildren(outcome, html('progress'));
     fetchJson(['snapshots', snapshot.name, 'explain'], {method: 'POST', body, signal})
-        .then((explanation) => setChildren(outcome, createOutcome(snapshot, names, body, explanation)))
+        .then(async (explanation) => setChildren(outcome, await createOutcome(snapshot, names, body, explanation, fetchRules)))
         .catch((error) => {
           setChildren(outcome);
           showError(error);
@@ -36,7 +36,7 @@ export function createExplainPanel(segments, snapshot, query, signal, defaultNul
   return createCard('Explain', createHint('Checks one key or dependency on all rows, and shows two rows that violate it.'), form, outcome);
 }
 
-function createOutcome(snapshot, names, {lhs, rhs, nulls}, explanation) {
+async function createOutcome(snapshot, names, {lhs, rhs, nulls}, explanation, fetchRules) {
   const item = createRuleLabel({lhs, rhs, nulls});
   if (explanation.holds) {
     return createNotice('success', item, html('strong', {}, ' holds'), ` on all ${formatQuantity(explanation.row_count, 'row')}.`);
@@ -50,10 +50,17 @@ function createOutcome(snapshot, names, {lhs, rhs, nulls}, explanation) {
       checkedNames.includes(name) && html('span', {class: 'hint'}, name === rhs ? 'RHS' : 'LHS')]],
     ...witness.map((row, index) => [describeRow(snapshot, row), (name) => createValue(row.values[name], witness[1 - index].values[name])]),
   ];
+  const hasNullWitness = lhs.some((name) => witness[0].values[name] === null);
+  const holdsUnlessNull = hasNullWitness && (explanation.violating_group_count === 1 || (await fetchRules()).some((rule) =>
+    rule.skips_nulls && rule.violation_count === 0 && rule.rhs === rhs && rule.lhs.every((name) => lhs.includes(name))));
   return [
-    createNotice('warning', item, html('strong', {}, ' does not hold'),
+    createNotice('warning', item,
+        holdsUnlessNull
+          ? [html('strong', {}, ' holds, unless its LHS is NULL'), '. Only rows with a NULL there break it,']
+          : html('strong', {}, ' does not hold'),
         ` in ${formatQuantity(explanation.violating_group_count, 'group')} of rows. Removing ` +
         `${formatCount(explanation.removal_row_count)} of ${formatQuantity(explanation.row_count, 'row')} would make it hold.`),
+    hasNullWitness && createHint('These two rows form a group only because NULL equals NULL here.'),
     createTable(columns, shownNames),
     html('p', {}, createListRowsButton({snapshot: snapshot.name, snapshot_id: snapshot.id, stats: snapshot}, {lhs, rhs}, nulls)),
   ];

@@ -27,6 +27,9 @@ const SAMPLE_ITEM_COUNT = 100;
 /** A list of columns, up to a semicolon that is outside a name quoted as in CSV. */
 const KEY_PATTERN = /(?:(?<=(?:^|[,;])\s*)"(?:[^"]|"")*"|[^;])+/g;
 
+/** A name in a list of columns, with the spaces around it, and the comma or the end that follows. */
+const NAME_PATTERN = /\s*("(?:[^"]|"")*"|[^,]*?)\s*(,|$)/g;
+
 /**
  * Creates a button that saves the result with the parameters that `readQuery` returns at the click,
  * unless it returns null.
@@ -81,7 +84,8 @@ export async function createExportPanel(job, query, signal) {
   const kept = createColumnPicker('keep', 'Keep in the main table', columns, query.getAll('keep'));
   const decompositionFields = [
     createField('Extract only these keys', html('input', {name: 'extract', value: query.get('extract'), placeholder: 'a,b; c; "d;e"'})),
-    kept.element];
+    kept.element,
+    createHint('Keys are extracted in their order, and each takes its columns out of the main table. So put a nation before the customer that refers to it.')];
   const formatSelect = createSelect('format', RANKED_FORMATS, query.get('format'));
   const isDecomposition = () => formatSelect.value === 'decomposition';
   const formatFields = html('div', {class: 'field-group'});
@@ -89,7 +93,7 @@ export async function createExportPanel(job, query, signal) {
   const readForm = () => ({...Object.fromEntries(new FormData(form)), keep: isDecomposition() ? kept.getSelection() : []});
   const readParameters = () => {
     const fields = readForm();
-    return {...fields, extract: (fields.extract?.match(KEY_PATTERN) ?? []).map((key) => key.trim()).filter(Boolean)};
+    return {...fields, extract: (fields.extract?.match(KEY_PATTERN) ?? []).map((key) => key.replace(NAME_PATTERN, '$1$2')).filter(Boolean)};
   };
   const preview = html('div');
   let previewController;

@@ -1,7 +1,7 @@
 import {fetchJson} from '../api.js';
 import {
-  createCard, createColumnList, createColumnPicker, createField, createNotice, createPageLink, createSelect,
-  createSubmitButton, createTable, listNameOptions,
+  computePreviousOffset, createCard, createColumnList, createColumnPicker, createField, createNotice, createPageLink, createSelect,
+  createSubmitButton, createTable, EMPTY_PAGE_TEXT, listNameOptions,
 } from '../components.js';
 import {html} from '../dom.js';
 import {formatCount, formatLink} from '../format.js';
@@ -40,9 +40,9 @@ export async function createItemsPanel(job, query, signal) {
         page.total_count > 0 && html('div', {class: 'pager'},
             html('span', {}, page.items.length > 0 && `${formatCount(page.offset + 1)} to ${formatCount(end)} of `, formatCount(page.total_count)),
             createDownloadButton(job, 'Download as CSV', () => ({...filter, format: 'csv'})),
-            createPageLink('Previous', page.offset > 0 && linkToItems({...filter, offset: Math.max(0, page.offset - PAGE_SIZE)})),
+            createPageLink('Previous', page.offset > 0 && linkToItems({...filter, offset: computePreviousOffset(page.offset, page.total_count, PAGE_SIZE)})),
             createPageLink('Next', end < page.total_count && linkToItems({...filter, offset: end}))),
-        createTable(columns, page.items, emptyText)),
+        createTable(columns, page.items, page.total_count > 0 ? EMPTY_PAGE_TEXT : emptyText)),
   ];
 }
 

@@ -3,12 +3,12 @@
 import {fetchJson} from '../api.js';
 import {createBadge} from '../components.js';
 import {html} from '../dom.js';
-import {formatCount, formatDuration} from '../format.js';
+import {formatCount, formatDuration, formatQuantity} from '../format.js';
 import {createActionListener} from '../tasks.js';
 
 export const ACTIVE_STATES = ['running', 'held', 'queued'];
 
-const PHASE_LABELS = {encode: 'Encoding', seed: 'Sampling', search: 'Searching', rank: 'Ranking', check: 'Checking'};
+const PHASE_LABELS = {encode: 'Encoding', seed: 'Sampling', search: 'Searching', rank: 'Ranking', check: 'Checking', store: 'Storing'};
 
 export function isActive(job) {
   return ACTIVE_STATES.includes(job.state);
@@ -32,7 +32,15 @@ export function isSearch(job) {
   return job.kind === 'profile' || job.kind === 'approximate';
 }
 
+/** A new driver counts from level 0 again, but the levels of the interim result stay. */
+export function isBehindInterimResult(job) {
+  return job.interim_levels.length > (job.progress ?? job).levels_checked.length;
+}
+
 function formatItemCount(job, fieldName) {
+  if (isBehindInterimResult(job)) {
+    return 'not recounted yet';
+  }
   return job.state === 'partial' && job.levels_checked.length === 0 ? 'not checked' : formatCount((job.progress ?? job)[fieldName]);
 }
 
@@ -42,6 +50,13 @@ export function formatKeyCount(job) {
 
 export function formatDependencyCount(job) {
   return job.options.keys_only ? 'not searched' : formatItemCount(job, 'dependency_count');
+}
+
+export function describeColumnSelection({columns, exclude_columns: excludedColumns}) {
+  return [
+    columns.length > 0 && `${formatQuantity(columns.length, 'column')} selected`,
+    excludedColumns.length > 0 && `${formatQuantity(excludedColumns.length, 'column')} excluded`,
+  ].filter(Boolean);
 }
 
 export function createCancelButton(job, user) {
@@ -61,8 +76,9 @@ export function createProgress(job) {
     return 'Waiting for unreachable shards';
   }
   const {phase, finished_pivot_count: finished, pivot_count: total, remaining_seconds: remaining} = job.progress ?? {phase: 'Starting'};
+  // The share of the pivots is no share of the time, unless the driver can estimate that.
   return html('div', {class: 'progress'},
-      html('progress', total > 0 ? {value: finished, max: total} : {}),
+      html('progress', remaining != null && finished < total ? {value: finished, max: total} : {}),
       html('span', {},
           PHASE_LABELS[phase] ?? phase,
           total > 0 && `, ${finished} of ${total} pivots`,

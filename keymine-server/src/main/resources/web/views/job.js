@@ -1,5 +1,5 @@
 import {fetchJson} from '../api.js';
-import {createCard, createFigures, createHeading, createHint, createLinks, createNotice} from '../components.js';
+import {createCard, createColumnList, createFigures, createHeading, createHint, createLinks, createNotice} from '../components.js';
 import {html, patchChildren, setChildren} from '../dom.js';
 import {escapeInvisible, formatBytes, formatCount, formatDuration, formatLevels, formatLink, formatQuantity, formatTime} from '../format.js';
 import {describeReason} from '../labels.js';
@@ -8,13 +8,15 @@ import {createExplainPanel} from './explain.js';
 import {createDownloadButton, createExportPanel} from './export.js';
 import {createItemsPanel} from './items.js';
 import {
-  createCancelButton, createJobBadge, createProgress, createStepList, formatDependencyCount, formatKeyCount, hasResult, isActive, isSearch,
+  createCancelButton, createJobBadge, createProgress, createStepList, describeColumnSelection, formatDependencyCount, formatKeyCount,
+  hasResult, isActive, isBehindInterimResult, isSearch,
 } from './job-status.js';
 import {RULE_PANELS} from './rule-reports.js';
 import {createSummaryPanel} from './summary.js';
 import {createListingForm} from './violations.js';
 
 const MAX_LISTED_SHARDS = 20;
+const EXACTNESS_TEXT = 'Except for the real rules, which state their own violations, the listed items hold on all rows.';
 
 const TABS = new Map([
   ['summary', {label: 'Summary', createPanel: createSummaryPanel}],
@@ -28,7 +30,8 @@ async function createJobExplainPanel(job, query, signal) {
   if (snapshot.id !== job.snapshot_id) {
     return createNotice('warning', `The snapshot of this job was deleted. '${job.snapshot}' now names another one, which cannot explain this result.`);
   }
-  return createExplainPanel(['jobs', job.id, 'explain'], snapshot, query, signal, job.options.nulls);
+  const fetchRules = async () => (await fetchJson(['jobs', job.id, 'summary'], {signal})).rules;
+  return createExplainPanel(['jobs', job.id, 'explain'], snapshot, query, signal, job.options.nulls, fetchRules);
 }
 
 export async function showJob({container, segments: [id, tabName], query, signal, user}) {
@@ -57,15 +60,16 @@ export async function showJob({container, segments: [id, tabName], query, signal
 }
 
 function createStatus(job, user) {
-  const counts = job.progress ?? job;
-  // A new driver counts from level 0 again, but the saved levels stay.
-  const checkedLevels = job.interim_levels.length > counts.levels_checked.length ? job.interim_levels : counts.levels_checked;
+  const checkedLevels = isBehindInterimResult(job) ? job.interim_levels : (job.progress ?? job).levels_checked;
+  const {columns, exclude_columns: excludedColumns} = job.options;
   const suffix = isActive(job) ? ' so far' : '';
   return [
     createHeading(
         [html('a', {href: formatLink(['snapshots', job.snapshot], {id: job.snapshot_id})}, job.snapshot), createJobBadge(job)],
         createCancelButton(job, user)),
     createHint([`Job ${job.id}`, `submitted by ${job.owner}`, formatTime(job.submitted_at), ...describeOptions(job)].join(' · ')),
+    columns.length > 0 && createHint('Only these columns: ', createColumnList(columns)),
+    excludedColumns.length > 0 && createHint('Excluded columns: ', createColumnList(excludedColumns)),
     isActive(job) && job.state !== 'held' && createCard(null, createProgress(job), createStepList(job)),
     createStateNotice(job),
     job.result_warning && createNotice('warning', job.result_warning),
@@ -77,13 +81,15 @@ function createStatus(job, user) {
         [`Dependencies${suffix}`, formatDependencyCount(job)],
         ['Levels checked', job.state === 'complete' && job.kind === 'profile' ? 'all' : formatLevels(checkedLevels)]]),
       ['Time', formatDuration(job.stats.elapsed_seconds)],
-      ...(isActive(job) ? [] : [['Shuffled', formatBytes(job.stats.shuffled_bytes)]])]),
+      // The bytes of a job that was answered from another are those of the other.
+      ...(isActive(job) || job.reused_job ? [] : [
+        [job.stats.driver_count > 1 ? 'Shuffled by the last driver' : 'Shuffled', formatBytes(job.stats.shuffled_bytes)]])]),
   ];
 }
 
 function createInterimCard(job) {
   return createCard('Interim result',
-      html('p', {}, `Levels ${formatLevels(job.interim_levels)} are whole, and every listed item holds on all rows.`),
+      html('p', {}, `Levels ${formatLevels(job.interim_levels)} are whole. ${EXACTNESS_TEXT}`),
       createDownloadButton(job, 'Download summary', () => ({format: 'summary', interim: true})), ' ',
       createDownloadButton(job, 'Download CSV', () => ({format: 'csv', interim: true})));
 }
@@ -94,8 +100,7 @@ function describeOptions({options, previous, no_previous_reason: noPreviousReaso
     options.max_error && `up to ${options.max_error} of the rows removed`,
     options.max_lhs != null && `largest LHS ${options.max_lhs}`,
     options.timeout_millis && `timeout ${formatDuration(Number(options.timeout_millis) / 1000)}`,
-    options.columns.length > 0 && `${formatQuantity(options.columns.length, 'column')} selected`,
-    options.exclude_columns.length > 0 && `${formatQuantity(options.exclude_columns.length, 'column')} excluded`,
+    ...describeColumnSelection(options),
     options.nulls === 'distinct' && 'NULLs distinct',
     options.priority !== 'normal' && `${options.priority} priority`,
     !reusedJob && previous && `started from job ${previous.job}, ${formatQuantity(previous.new_row_count, 'new row')}`,
@@ -118,10 +123,10 @@ function createStateNotice(job) {
       return createNotice('warning', 'The job resumes when its shards return.', shardText, html('p', {}, formatError(job.message ?? '')));
     case 'partial':
       return createNotice('warning', html('strong', {}, `Partial result: ${describeReason(job.reason)}. `),
-          job.kind === 'profile' ? 'Every listed item holds on all rows, but ' : 'Every count is exact, but ',
+          job.kind === 'profile' ? EXACTNESS_TEXT : 'Every count is exact.',
           job.levels_checked.length === 0
-            ? 'items of any size may be missing.'
-            : `items with more than ${formatQuantity(job.levels_checked.at(-1), 'LHS column')} may be missing.`,
+            ? ' Items of any size may be missing.'
+            : ` Items with more than ${formatQuantity(job.levels_checked.at(-1), 'LHS column')} may be missing.`,
           shardText);
     default:
       return null;

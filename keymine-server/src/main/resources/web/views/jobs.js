@@ -8,17 +8,19 @@ import {formatDuration, formatLink, formatTime} from '../format.js';
 import {describeReason} from '../labels.js';
 import {navigateTo, startPolling} from '../tasks.js';
 import {
-  ACTIVE_STATES, createCancelButton, createJobBadge, createProgress, formatDependencyCount, formatKeyCount, hasResult, isSearch,
+  ACTIVE_STATES, createCancelButton, createJobBadge, createProgress, describeColumnSelection, formatDependencyCount, formatKeyCount,
+  hasResult, isSearch,
 } from './job-status.js';
 
 const PAGE_SIZE = 50;
 const ACTIVE_JOB_LIMIT = 1000;
+const MAX_DATE = '9999-12-31';
 const FINAL_STATES = ['complete', 'partial', 'failed', 'cancelled'];
 
 const COMMON_COLUMNS = [
   ['Job', ({id}) => html('a', {href: formatLink(['jobs', id])}, id)],
   ['State', (job) => [createJobBadge(job), ' ', html('span', {class: 'hint'}, job.verdict ? job.message : describeReason(job.reason))]],
-  ['Kind', (job) => job.kind],
+  ['Kind', (job) => [job.kind, describeColumnSelection(job.options).map((text) => html('div', {class: 'hint'}, text))]],
   ['Snapshot', (job) => job.snapshot, 'name'],
   ['Owner', (job) => job.owner],
   ['Submitted', (job) => formatTime(job.submitted_at)],
@@ -54,8 +56,8 @@ export function showJobs({container, query, signal, user}) {
       owner: filter.owner,
       substring: filter.match !== 'exact',
       state,
-      since: findStartOfDay(filter.from, 0),
-      until: findStartOfDay(filter.to, 1),
+      since: findStartOfDay(filter.from, 0, 'Submitted from'),
+      until: findStartOfDay(filter.to, 1, 'To'),
       ...parameters,
     }});
   };
@@ -74,14 +76,20 @@ export function showJobs({container, query, signal, user}) {
 }
 
 /** Returns the local midnight `dayOffset` days after `date` (YYYY-MM-DD), or null without a date. */
-function findStartOfDay(date, dayOffset) {
+function findStartOfDay(date, dayOffset, fieldLabel) {
+  if (!date) {
+    return null;
+  }
   const time = new Date(`${date}T00:00`);
+  if (Number.isNaN(time.getTime())) {
+    throw new Error(`“${fieldLabel}” must be a date up to ${MAX_DATE}, not '${date}'.`);
+  }
   time.setDate(time.getDate() + dayOffset);
-  return date && time.toISOString();
+  return time.toISOString();
 }
 
 function createFilterForm(filter) {
-  const createInput = (name, type) => html('input', {name, type, value: filter[name], placeholder: 'any'});
+  const createInput = (name, type) => html('input', {name, type, value: filter[name], max: type === 'date' && MAX_DATE, placeholder: 'any'});
   const onsubmit = (event) => {
     event.preventDefault();
     navigateTo(formatLink(['jobs'], Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim()]))));

@@ -4,7 +4,7 @@ import {fetchJson} from '../api.js';
 import {createCard, createField, createHint, createSubmitButton} from '../components.js';
 import {html} from '../dom.js';
 import {formatLink} from '../format.js';
-import {createActionListener} from '../tasks.js';
+import {createActionListener, createNavigator} from '../tasks.js';
 import {createColumnTypeField} from './column-types.js';
 
 /** In a larger table, the groups of a dependency can have millions of correct rows. */
@@ -21,14 +21,14 @@ dependencies:
 foreign_keys:
   - {columns: [customer_id], references: {table: customers, columns: [id]}}`;
 
-/** Returns a function that submits a job and opens it. After a lost response, it finds the same job. */
+/** Returns a function that submits a job and opens it, with `query` in its link. After a lost response, it finds the same job. */
 export function createJobSubmitter() {
   const requestIds = new Map();
-  return async (request) => {
+  return async (request, query = {}, navigate = createNavigator()) => {
     const requestKey = JSON.stringify(request);
     requestIds.set(requestKey, requestIds.get(requestKey) ?? crypto.randomUUID());
     const job = await fetchJson(['jobs'], {method: 'POST', body: {...request, request_id: requestIds.get(requestKey)}});
-    location.hash = formatLink(['jobs', job.id]);
+    navigate(formatLink(['jobs', job.id], query));
   };
 }
 
@@ -63,19 +63,20 @@ export function createContractCard(snapshot, user) {
 export function createListingSubmitter(target, snapshotName = target.snapshot) {
   const submitJob = createJobSubmitter();
   const findId = (name) => target.referenced_snapshots?.find((snapshot) => snapshot.name === name)?.id ?? target.snapshot_id;
-  return async (options) => {
+  return async (options, query) => {
+    const navigate = createNavigator();
     const {references} = options.violations;
     const otherName = references?.snapshot ?? references?.table;
     if (otherName && (await fetchJson(['snapshots', otherName])).id !== findId(otherName)) {
       throw new Error(`The snapshot of this job was deleted. '${otherName}' now names another one.`);
     }
-    await submitJob({snapshot: snapshotName, snapshot_id: findId(snapshotName), options});
+    await submitJob({snapshot: snapshotName, snapshot_id: findId(snapshotName), options}, query, navigate);
   };
 }
 
-export function createListingButton(target, options, snapshotName, label = 'List rows') {
+export function createListingButton(target, options, snapshotName, label = 'List rows', query = {}) {
   const submitListing = createListingSubmitter(target, snapshotName);
-  const onclick = createActionListener(() => submitListing(options));
+  const onclick = createActionListener(() => submitListing(options, query));
   return html('button', {type: 'button', onclick}, label);
 }
 

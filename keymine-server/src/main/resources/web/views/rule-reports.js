@@ -52,7 +52,7 @@ async function createCheckPanel(job, _query, signal) {
 /** A referenced snapshot may have been replaced since the check, which only the listing of one rule detects. */
 function createContractListingButton(job) {
   return !(job.referenced_snapshots?.length > 0) &&
-      html('p', {}, createListingButton(job, {...job.options, violations: {}}, job.snapshot, 'List each offending row once'));
+      html('p', {}, createListingButton(job, {...job.options, violations: {}}, job.snapshot, 'List each offending row once', {check: job.id}));
 }
 
 function selectsNoRow(check) {

@@ -4,7 +4,7 @@ import {fetchJson, fetchText} from '../api.js';
 import {createCard, createField, createHint, createSubmitButton} from '../components.js';
 import {html} from '../dom.js';
 import {formatQuantity} from '../format.js';
-import {createActionListener} from '../tasks.js';
+import {createActionListener, createNavigator} from '../tasks.js';
 
 export function createReadersField(readers = []) {
   return createField('Readers', html('input', {name: 'readers', value: readers.join(', '), placeholder: 'user names, or * for all'}));
@@ -48,8 +48,9 @@ export function createDeleteButton(snapshot) {
   const onclick = createActionListener(async () => {
     const effect = snapshot.upload ? 'Its uploaded file is deleted too, and its results stay.' : 'Its files and its results stay.';
     if (confirm(`Delete snapshot ${snapshot.name}? ${effect}`)) {
+      const navigate = createNavigator();
       await fetchText(['snapshots', snapshot.name], {method: 'DELETE', query: {id: snapshot.id}});
-      location.hash = '#/snapshots';
+      navigate('#/snapshots');
     }
   });
   return html('button', {class: 'danger', onclick}, 'Delete');

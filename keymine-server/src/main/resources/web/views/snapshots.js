@@ -69,7 +69,7 @@ export async function showSnapshot({container, segments: [name], query, signal, 
               createHint(`The first ${MAX_LISTED_SHARDS}; keymine snapshot show lists all.`)));
   await startPolling(signal, async () => {
     // Unlike the snapshot itself, the list has no shards.
-    const [{snapshots}, {jobs}] = await Promise.all([
+    const [{snapshots}, {jobs, next_page_token: nextPageToken}] = await Promise.all([
       fetchJson(['snapshots'], {signal}), fetchJson(['jobs'], {query: {snapshot: name, limit: MAX_LISTED_JOBS}, signal})]);
     const current = snapshots.find(({id}) => id === snapshot.id);
     if (!current) {
@@ -77,7 +77,10 @@ export async function showSnapshot({container, segments: [name], query, signal, 
       return true;
     }
     patchChildren(properties, describeSnapshot(current));
-    patchChildren(jobList, createTable(JOB_COLUMNS, jobs.filter((job) => job.snapshot_id === snapshot.id), 'No job has used this snapshot.', 'stacked'));
+    const ownJobs = jobs.filter((job) => job.snapshot_id === snapshot.id);
+    patchChildren(jobList,
+        createTable(JOB_COLUMNS, ownJobs, 'No job has used this snapshot.', 'stacked'),
+        nextPageToken && ownJobs.length === jobs.length && createHint(`Only the newest ${MAX_LISTED_JOBS} jobs are shown.`));
     return false;
   });
 }

@@ -8,6 +8,8 @@ import {escapeInvisible} from '../format.js';
 import {createActionListener} from '../tasks.js';
 import {createJobSubmitter} from './rule-forms.js';
 
+const MAX_TIMEOUT_SECONDS = 365 * 24 * 60 * 60;
+
 export async function showSubmitForm({container, query, signal, user}) {
   const {snapshots} = await fetchJson(['snapshots'], {signal});
   if (snapshots.length === 0) {
@@ -65,7 +67,7 @@ export async function showSubmitForm({container, query, signal, user}) {
       html('div', {class: 'fields'},
           createField('Largest LHS', html('input', {name: 'max_lhs', type: 'number', min: 0, placeholder: 'all; 3 if rows may break'})),
           createField('Rows that may break an item', html('input', {name: 'max_error', placeholder: 'none; or 10, or 0.1%'})),
-          createField('Timeout in seconds', html('input', {name: 'timeout', type: 'number', min: 1, placeholder: 'none'})),
+          createField('Timeout in seconds', html('input', {name: 'timeout', type: 'number', min: 1, max: MAX_TIMEOUT_SECONDS, placeholder: 'none'})),
           createField('Priority', createSelect('priority', listNameOptions(priorities), 'normal'))),
       pickerRow,
       createSubmitButton('Submit'));

@@ -63,15 +63,16 @@ function createRowsButton(job, rule) {
 /** The broken rules come first, since they need a repair. */
 function createRulesCard(job, summary) {
   const rules = summary.rules.toSorted((first, second) => (second.violation_count > 0) - (first.violation_count > 0));
+  const emptyText = summary.missing_rules_reason === null ? 'None found.' : describeAbsence(summary, 1, 'None is known.');
   return createCard('Real rules',
-      createHint('Chance does not explain these, and they imply the other real ones. Each count is of all rows.'),
+      rules.length > 0 && createHint('Chance does not explain these, and they imply the other real ones. Each count is of all rows.'),
       summary.missing_rules_reason !== null && createHint(`Real rules may be missing, because ${summary.missing_rules_reason}.`),
       createTable([
         ['Rule', (rule) => [createItemLabel(rule), rule.skips_nulls && html('div', {class: 'hint'}, 'Unless its LHS is NULL')]],
         ['State', (rule) => [rule.violation_count > 0 ? 'Broken' : 'Holds', createRepeatedRowsHint(rule)]],
         ['Violations', (rule) => formatCount(rule.violation_count), 'number'],
         ['', (rule) => rule.violation_count > 0 && createRowsButton(job, rule), 'number'],
-      ], rules, 'None found.'));
+      ], rules, emptyText));
 }
 
 /** Returns `text` only if the job has checked the LHS size `level`. */

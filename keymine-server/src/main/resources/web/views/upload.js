@@ -3,15 +3,16 @@ import {createCard, createField, createHeading, createHint, createSelect, create
 import {html, patchChildren, setChildren} from '../dom.js';
 import {formatBytes, formatLink} from '../format.js';
 import {OPTION_LABELS} from '../labels.js';
-import {createActionListener} from '../tasks.js';
+import {createActionListener, createNavigator} from '../tasks.js';
 import {createColumnTypeField} from './column-types.js';
 import {createReadersField, parseReaders} from './snapshot-settings.js';
 
 const MILLIS_PER_DAY = 86_400_000;
 const MAX_NAME_LENGTH = 128;
 const FILE_EXTENSIONS = /(?:\.(?:[cpt]sv|tab|txt|dat|parquet|parq|pq|snappy|gz|gzip|zst|zstd|bz2|xz|lz4|deflate|zip))+$/i;
+const NON_LATIN_WORD = /(?:(?![\p{ASCII}\p{Script=Latin}])[\p{L}\p{N}]\p{M}*)+/gu;
 
-export function showUploadForm({container, signal}) {
+export function showUploadForm({container, signal, user}) {
   const fileInput = html('input', {name: 'file', type: 'file', required: true});
   const nameInput = html('input', {name: 'snapshot', required: true, maxlength: MAX_NAME_LENGTH});
   let suggestedName = '';
@@ -23,6 +24,7 @@ export function showUploadForm({container, signal}) {
   const columnTypes = createColumnTypeField();
   const status = html('div', {'aria-live': 'polite'});
   const onsubmit = createActionListener(async () => {
+    const navigate = createNavigator();
     const [file] = fileInput.files;
     await checkUnchanged(file, fileInput);
     const query = {
@@ -31,21 +33,24 @@ export function showUploadForm({container, signal}) {
       size_bytes: file.size,
       expires_millis: form.elements.expires.valueAsNumber * MILLIS_PER_DAY,
       options: JSON.stringify({...readOptions(form.elements), column_types: columnTypes.readTypes()}),
+      // The same on every coordinator's page, since a change of leader can lose the response. The leader compares the content.
+      request_id: `page-${file.lastModified}`,
     };
-    // A browser does not report a refusal that arrives while it is still sending the body.
-    await fetchText(['uploads'], {method: 'POST', query: {...query, dry_run: true}, signal});
+    const isRepeated = await checkUpload(query, user, signal);
     const onProgress = (sentBytes) => patchChildren(status, describeProgress(sentBytes, file.size));
     onProgress(0);
     try {
       const snapshot = await fetchJson(['uploads'], {method: 'POST', query, body: file, signal, onProgress});
       // A browser checks the file only when it opens it, so it may have sent parts of two versions.
       await checkUnchanged(file, fileInput).catch(async (error) => {
-        await fetchText(['snapshots', snapshot.name], {method: 'DELETE', query: {id: snapshot.id}}).catch((cause) => {
-          throw new Error(`Delete snapshot '${snapshot.name}', which may mix two versions of '${file.name}' (${cause.message})`);
-        });
+        if (!isRepeated) {
+          await fetchText(['snapshots', snapshot.name], {method: 'DELETE', query: {id: snapshot.id}}).catch((cause) => {
+            throw new Error(`Delete snapshot '${snapshot.name}', which may mix two versions of '${file.name}' (${cause.message})`);
+          });
+        }
         throw error;
       });
-      location.hash = formatLink(['snapshots', snapshot.name]);
+      navigate(formatLink(['snapshots', snapshot.name]));
     } finally {
       setChildren(status);
     }
@@ -65,9 +70,31 @@ export function showUploadForm({container, signal}) {
   setChildren(container, createHeading('Upload a file'), createCard(null, form));
 }
 
-/** A snapshot's name has only ASCII, and starts with a letter, a digit or an underscore. */
+/** Throws a refusal before the file is sent. Returns whether the name is that of an earlier upload which may have the same content. */
+async function checkUpload(query, user, signal) {
+  try {
+    await fetchText(['uploads'], {method: 'POST', query: {...query, dry_run: true}, signal});
+    return false;
+  } catch (error) {
+    const isEarlierUpload = ({name, owner, upload, size_bytes: sizeBytes}) =>
+      name === query.snapshot && owner === user.name && upload?.file_name === query.file_name && sizeBytes === query.size_bytes;
+    if (error.code !== 'conflict' || !(await fetchJson(['snapshots'], {signal})).snapshots.some(isEarlierUpload)) {
+      throw error;
+    }
+    return true;
+  }
+}
+
+/** Returns the 32-bit FNV-1a hash of the code points of `word`, as a part of a name. */
+function hashWord(word) {
+  const hash = [...word].reduce((state, character) => Math.imul(state ^ character.codePointAt(0), 0x01000193), 0x811c9dc5);
+  return `u${(hash >>> 0).toString(36)}`;
+}
+
+/** A snapshot's name has only ASCII, and starts with a letter, a digit or an underscore. A word of another script becomes its hash. */
 function suggestName(fileName) {
-  return fileName.replace(FILE_EXTENSIONS, '').normalize('NFKD').replace(/\p{M}/gu, '').replaceAll('\u00df', 'ss')
+  return fileName.replace(FILE_EXTENSIONS, '').normalize('NFKC').replace(NON_LATIN_WORD, hashWord)
+      .normalize('NFKD').replace(/\p{M}/gu, '').replaceAll('\u00df', 'ss')
       .replace(/^\W+|\W+$/g, '').replace(/[^\w.@-]+/g, '_').slice(0, MAX_NAME_LENGTH);
 }
 

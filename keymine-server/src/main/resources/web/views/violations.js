@@ -7,7 +7,7 @@ import {
 } from '../components.js';
 import {html} from '../dom.js';
 import {createListingDownloads} from '../download.js';
-import {escapeInvisible, formatCount, formatLink, formatQuantity} from '../format.js';
+import {escapeInvisible, escapeName, formatCount, formatLink, formatQuantity} from '../format.js';
 import {OPTION_LABELS} from '../labels.js';
 import {createActionListener} from '../tasks.js';
 import {createColumnTypeField} from './column-types.js';
@@ -19,7 +19,7 @@ const PAGE_SIZE = 100;
 export async function createViolationsPanel(job, query, signal) {
   const fetchListing = (keep) => fetchJson(['jobs', job.id, 'violations'], {query: {format: 'json', limit: PAGE_SIZE, keep}, signal});
   if (job.options.contract) {
-    return createContractListing(job, await fetchListing(null));
+    return createContractListing(job, ...await Promise.all([fetchListing(null), fetchMinRemovalCount(query.get('check'), signal)]));
   }
   const [listing, form] = await Promise.all([fetchListing(null), createListingForm(job, signal)]);
   const rule = {...job.options.violations, nulls: job.options.nulls};
@@ -44,25 +44,50 @@ export async function createViolationsPanel(job, query, signal) {
           ['Rows to remove', formatLink(['jobs', job.id]), showsRemovals],
           ['Whole groups', formatLink(['jobs', job.id], {rows: 'all'}), !showsRemovals]])),
         html('div', {class: 'pager'},
-            html('span', {}, rows.length < totalCount && `The first ${rows.length} of `, formatQuantity(totalCount, 'row')),
+            createRowCount(rows, totalCount),
             createListingDownloads(job, showsRemovals, listing.unlisted_row_count > 0)),
-        createRowTable(rule, listing, rows),
+        createRowTable(rule, listing, rows, 'yes', 'The row limit has cut off every row to remove.'),
         listing.omitted_columns.length > 0 && createHint('Not listed, because of their type: ', createColumnList(listing.omitted_columns))),
     form,
   ];
 }
 
-function createContractListing(job, listing) {
+function createRowCount(rows, totalCount) {
+  return html('span', {}, rows.length < totalCount && `The first ${rows.length} of `, formatQuantity(totalCount, 'row'));
+}
+
+/** Returns the most violations of one rule in the check that a listing came from, or 0 without that check. */
+async function fetchMinRemovalCount(checkId, signal) {
+  try {
+    const {checks} = checkId ? await fetchJson(['jobs', checkId, 'report'], {signal}) : {checks: []};
+    return checks.filter((check) => check.witness.length > 0).reduce((count, check) => Math.max(count, check.violation_count), 0);
+  } catch (error) {
+    if (error.code !== 'not_found') {
+      throw error;
+    }
+    return 0;
+  }
+}
+
+function createContractListing(job, listing, minRemovalCount) {
   if (listing.listed_row_count === 0 && listing.violating_group_count === 0) {
     return createNotice('success', 'No row breaks the contract.');
   }
+  const omitsUndecidedRows = job.options.violations.minority_only;
+  const undecidedCount = listing.listed_row_count + listing.unlisted_row_count - listing.removal_row_count;
   return [
-    createNotice('warning', `Rows to blame: ${formatCount(listing.removal_row_count)}. The rows to keep are in undecided groups.`),
+    createNotice('warning',
+        minRemovalCount > 0 && html('strong', {}, `At least ${formatQuantity(minRemovalCount, 'row')} must be removed or corrected. `),
+        `Rows to blame: ${formatCount(listing.removal_row_count)}. `,
+        omitsUndecidedRows ? 'Undecided rows are not listed.' : `Undecided rows: ${formatCount(undecidedCount)}.`,
+        (omitsUndecidedRows || undecidedCount > 0) && html('p', {},
+            'An undecided row is in a group without a majority, such as equal duplicates. Some rows of each such group must go, ',
+            'but the data does not say which, so the downloads keep them all. To choose, list the rows of one rule.')),
     createCard(null,
         html('div', {class: 'pager'},
-            html('span', {}, `The first ${listing.rows.length} of ${formatQuantity(listing.listed_row_count, 'row')}`),
+            createRowCount(listing.rows, listing.listed_row_count),
             createListingDownloads(job, false, listing.unlisted_row_count > 0)),
-        createRowTable({}, listing, listing.rows)),
+        createRowTable({}, listing, listing.rows, 'undecided', 'Every offending row is undecided.')),
   ];
 }
 
@@ -94,20 +119,20 @@ function describeCounts(rule, listing) {
   ];
 }
 
-function createRowTable(rule, {columns: columnNames, struct_fields: structFields}, rows) {
+function createRowTable(rule, {columns: columnNames, struct_fields: structFields}, rows, keptLabel, emptyText) {
   const names = [...new Set([...findRuleColumns([rule.not_null, rule.lhs, rule.rhs].flat(), columnNames, structFields), ...columnNames])];
   const rhsNames = findRuleColumns([rule.rhs], columnNames, structFields);
   const findKeptRow = (row) => rows.find((other) => other.group === row.group && other.keep) ?? row;
   return createTable([
     ['Group', (row) => formatCount(row.group), 'number'],
-    ['Keep', (row) => row.keep ? 'yes' : html('mark', {}, 'no')],
+    ['Keep', (row) => row.keep ? keptLabel : html('mark', {}, 'no')],
     ['Shard', (row) => escapeInvisible(row.shard)],
     ['Row', (row) => formatCount(row.row), 'number'],
     ...names.map((name) => {
       const index = columnNames.indexOf(name);
-      return [escapeInvisible(name), (row) => createValue(row.values[index], (rhsNames.includes(name) ? findKeptRow(row) : row).values[index])];
+      return [escapeName(name), (row) => createValue(row.values[index], (rhsNames.includes(name) ? findKeptRow(row) : row).values[index])];
     }),
-  ], rows, 'The row limit has cut off every row to remove.', 'rows');
+  ], rows, emptyText, 'rows');
 }
 
 /** Creates the form that repeats a listing with other options. */

@@ -384,7 +384,7 @@ class ApiClientTest {
                   }
                   // The client polls /health if its transfer takes long.
                   return method.getName().equals("getNodeStatus")
-                      ? new NodeStatus("coordinator-0", true, true, null, null)
+                      ? new NodeStatus("coordinator-0", true, true, null, List.of(), null)
                       : User.ADMIN;
                 });
     try (ApiServer server =

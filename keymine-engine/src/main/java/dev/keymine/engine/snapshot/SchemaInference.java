@@ -41,11 +41,14 @@ final class SchemaInference {
       checkNoLoss.run();
       throw new KeymineException(
           ErrorCode.INVALID_INPUT,
-          "The table has no columns: %s and any other file have no content%s"
+          "The table has no columns: %s and any other file have no content%s%s"
               .formatted(
                   paths.getFirst(),
                   options.skipLineCount() > 0
                       ? " after --skip-lines " + options.skipLineCount()
+                      : "",
+                  options.skipFooterLineCount() > 0
+                      ? " before --skip-footer " + options.skipFooterLineCount()
                       : ""));
     }
     SchemaUnion union =

@@ -115,7 +115,11 @@ public final class TableRules {
     } else if (header.rules() == null) {
       return "this job stopped early, lacked memory or predates release 0.5.0";
     } else if (stored.truncated()) {
-      return "there are too many candidates; profile fewer columns";
+      // A search that has reached its last level was not cut for the width of the table.
+      return "there are too many candidates"
+          + (stored.searchedLevel() < RealRules.MAX_LEVEL
+              ? "; profile fewer columns"
+              : " to test them all");
     }
     return stored.searchedLevel() < Math.min(RealRules.MAX_LEVEL, header.selectedColumns().length)
         ? "only those with up to %s were searched"

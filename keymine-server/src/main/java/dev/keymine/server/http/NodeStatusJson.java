@@ -16,6 +16,7 @@ final class NodeStatusJson {
         .set("leader", status.leader())
         .set("ready", status.ready())
         .set("leader_url", status.leaderUrl())
+        .set("coordinator_urls", status.coordinatorUrls())
         .set("waiting_for", wait == null ? List.of() : wait.memberIds())
         .set("wait_reason", wait == null ? null : wait.reason());
   }

@@ -30,6 +30,7 @@ record LocalCoordinator(
         leader,
         store.isJoined() && leaderUrl != null && loss == null,
         leaderUrl,
+        config.members().stream().map(CoordinatorConfig.Member::apiUrl).toList(),
         loss == null ? findRejoinWait() : new RejoinWait(List.of(), loss.formatReason()));
   }
 

@@ -814,12 +814,13 @@ components:
     NodeStatus:
       type: object
       additionalProperties: false
-      required: [id, leader, ready, leader_url, waiting_for, wait_reason]
+      required: [id, leader, ready, leader_url, coordinator_urls, waiting_for, wait_reason]
       properties:
         id: {type: string}
         leader: {type: boolean}
         ready: {type: boolean}
         leader_url: {type: [string, "null"]}
+        coordinator_urls: {type: array, items: {type: string}, description: The API addresses of all coordinators}
         waiting_for: {type: array, items: {type: string}, description: The coordinators that keep this one from rejoining}
         wait_reason: {type: [string, "null"]}
     ClusterSize:

@@ -108,7 +108,7 @@ class ApiServerTest {
                         throw new KeymineException(ErrorCode.NOT_FOUND, "No snapshot");
                       }
                       case "getNodeStatus" ->
-                          new NodeStatus("coordinator-0", true, true, null, null);
+                          new NodeStatus("coordinator-0", true, true, null, List.of(), null);
                       default -> throw new UnsupportedOperationException(method.getName());
                     });
     server =

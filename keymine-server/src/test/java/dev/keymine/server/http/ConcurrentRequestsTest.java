@@ -53,7 +53,7 @@ class ConcurrentRequestsTest {
                         yield new User((String) arguments[0], false, false, List.of(), false);
                       }
                       case "getNodeStatus" ->
-                          new NodeStatus("coordinator-0", true, true, null, null);
+                          new NodeStatus("coordinator-0", true, true, null, List.of(), null);
                       default -> {
                         waitingCount.incrementAndGet();
                         release.await();

@@ -65,7 +65,7 @@ public final class CsvSchemaInference {
     Row first = sample.rows().getFirst();
     InputErrors.checkColumnCount(file, first.fieldCount());
     if (header && options.encoding() == null) {
-      checkHeaderEncoding(file, first);
+      checkHeaderEncoding(file, sample);
     }
     if (options.delimiter() == null && first.fieldCount() == 1) {
       DelimiterInference.checkSingleColumn(file, sample);
@@ -164,8 +164,11 @@ public final class CsvSchemaInference {
                 lineIndex + 1, body.rows().getLast().lineIndex() + 1, difference, lineIndex));
   }
 
-  private static void checkHeaderEncoding(DataFile file, Row header) {
+  private static void checkHeaderEncoding(DataFile file, CsvSample sample) {
+    Row header = sample.rows().getFirst();
     if (String.join("", header.fields()).indexOf('\uFFFD') >= 0) {
+      // The signatures of PNG and HDF5 have two line ends before the first NUL byte.
+      sample.rows().stream().limit(3).forEach(row -> checkText(file, row));
       throw InputErrors.createInvalidInput(
           file,
           "line %d: the header is not UTF-8; pass --encoding with its character set, such as windows-1252"

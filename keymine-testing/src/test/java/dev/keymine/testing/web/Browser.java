@@ -186,12 +186,32 @@ final class Browser implements AutoCloseable {
 
   /** A {@code bytesPerSecond} of -1 removes the limit. */
   void limitUploadRate(int bytesPerSecond) {
+    emulateNetwork(/* isOffline= */ false, bytesPerSecond);
+  }
+
+  void setOffline(boolean isOffline) {
+    emulateNetwork(isOffline, -1);
+  }
+
+  /** In each page that {@code actions} open, {@code performance.now()} does not advance. */
+  void runWithFrozenClock(Runnable actions) {
+    Map<String, Object> script =
+        driver.executeCdpCommand(
+            "Page.addScriptToEvaluateOnNewDocument", Map.of("source", "performance.now = () => 0"));
+    try {
+      actions.run();
+    } finally {
+      driver.executeCdpCommand("Page.removeScriptToEvaluateOnNewDocument", script);
+    }
+  }
+
+  private void emulateNetwork(boolean isOffline, int bytesPerSecond) {
     driver.executeCdpCommand("Network.enable", Map.of());
     driver.executeCdpCommand(
         "Network.emulateNetworkConditions",
         Map.of(
             "offline",
-            false,
+            isOffline,
             "latency",
             0,
             "downloadThroughput",
@@ -249,8 +269,8 @@ final class Browser implements AutoCloseable {
         .toList();
   }
 
-  void saveScreenshot(String name) throws IOException {
-    Files.write(
+  Path saveScreenshot(String name) throws IOException {
+    return Files.write(
         Files.createDirectories(SCREENSHOT_DIRECTORY).resolve(name + ".png"),
         driver.getScreenshotAs(OutputType.BYTES));
   }

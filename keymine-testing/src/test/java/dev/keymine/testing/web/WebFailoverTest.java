@@ -160,25 +160,92 @@ class WebFailoverTest {
         """
         window.isFormerPage = true;
         XMLHttpRequest.prototype.send = function() { this.dispatchEvent(new Event('error')); };
+        window.fetch = () => Promise.reject(new TypeError());
         """);
-    browser.click(By.cssSelector("#alert a"));
-    browser.waitUntil(
-        "another page", _ -> browser.runScript("return window.isFormerPage").equals("null"));
+    browser.runWithFrozenClock(() -> {
+      browser.click(By.cssSelector("#alert a"));
+      browser.waitUntil(
+          "another page", _ -> browser.runScript("return window.isFormerPage").equals("null"));
+      browser.waitForText("Sign in");
+    });
     assertThat(browser.getUrl()).doesNotStartWith(leaderUrl);
-    browser.waitForText("Sign in");
+  }
+
+  @Test
+  void keepsTheSessionIfOnlyTheBrowserWasOffline() {
+    String leaderUrl = getLeader().getString("url");
+    signIn(leaderUrl);
+    browser.clickLabel("Upload");
+    browser.waitForText("CSV options");
+    browser.setOffline(true);
+    try {
+      // This view does not poll, so its error stays.
+      browser.clickLabel("New job");
+      browser.waitForText("Continue on");
+    } finally {
+      browser.setOffline(false);
+    }
+    browser.click(By.cssSelector("#alert a"));
+    browser.waitForText("answers again");
+    browser.reloadPage();
+    browser.clickLabel("Jobs");
+    browser.waitForText("Queue");
+    assertThat(browser.getUrl()).startsWith(leaderUrl);
+    browser.clickLabel("Sign out");
+  }
+
+  @Test
+  void returnsFromAFollowerToALeaderThatHasNotFailed() {
+    String leaderUrl = getLeader().getString("url");
+    browser.openUrl(findFollowerUrl(leaderUrl) + "/?failed_url=" + leaderUrl + "#/workers");
+    browser.typeText("token", config.token() + "\n");
+    browser.waitForText("Running drivers");
+    assertThat(browser.getUrl()).startsWith("https:").endsWith("/#/workers");
+    browser.clickLabel("Sign out");
+  }
+
+  @Test
+  void linksToAnotherCoordinatorIfTheLeaderFailsBeforeTheSignIn() throws IOException {
+    JsonObject leader = getLeader();
+    browser.openUrl(leader.getString("url"));
+    browser.waitForText("Token");
+    killNode(leader.getString("id"));
+    try {
+      browser.typeText("token", config.token() + "\n");
+      browser.click(By.cssSelector("#alert a"));
+      browser.typeText("token", config.token() + "\n");
+      browser.waitForText("Queue");
+      browser.clickLabel("Sign out");
+    } finally {
+      cluster.startNodes();
+    }
+  }
+
+  @Test
+  void refusesAWrongTokenAndEndsASessionOverHttps() {
+    browser.openUrl(findFollowerUrl(getLeader().getString("url")));
+    browser.typeText("token", "wrong\n");
+    browser.waitForText("unknown or revoked");
+    browser.typeText("token", config.token() + "\n");
+    browser.waitForText("Queue");
+    browser.reloadPage();
+    browser.waitForText("Queue");
+    assertThat(browser.getUrl()).startsWith("https:");
+    assertThat(browser.runScript("return JSON.stringify([localStorage, sessionStorage])"))
+        .contains("keymine.session")
+        .doesNotContain(config.token());
+    browser.clickLabel("Sign out");
+    browser.reloadPage();
+    assertThat(browser.waitForText("Token")).doesNotContain("Queue");
   }
 
   @Test
   void asksForTheTokenOnlyAtTheNextLeader() throws IOException {
     JsonObject leader = getLeader();
     String leaderUrl = leader.getString("url");
-    String followerUrl =
-        config.coordinators().stream()
-            .filter(url -> !url.equals(leaderUrl))
-            .findFirst()
-            .orElseThrow();
     // The target of "Continue on", before the followers notice the failure.
-    browser.openUrl(followerUrl + "/?failed_url=" + leaderUrl + "#/workers");
+    browser.runWithFrozenClock(() ->
+        browser.openUrl(findFollowerUrl(leaderUrl) + "/?failed_url=" + leaderUrl + "#/workers"));
     assertThat(browser.waitForText("Sign in")).doesNotContain("Token");
     browser.saveScreenshot("waiting-for-leader");
     killNode(leader.getString("id"));
@@ -208,6 +275,13 @@ class WebFailoverTest {
       browser.clickLabel("Sign out");
       cluster.startNodes();
     }
+  }
+
+  private static String findFollowerUrl(String leaderUrl) {
+    return config.coordinators().stream()
+        .filter(url -> !url.equals(leaderUrl))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static long countLeaderTerms(String nodeId) throws IOException {

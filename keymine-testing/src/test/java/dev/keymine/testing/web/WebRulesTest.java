@@ -3,7 +3,6 @@ package dev.keymine.testing.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.client.ApiRequest;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -354,13 +353,13 @@ class WebRulesTest extends WebTestBase {
     browser.waitForText("Failed: 3 of 3");
     browser.clickLabel("List each offending row once");
     assertThat(browser.waitForText("Download all as CSV"))
-        .contains("Rows to blame: 1.", "The first 3 of 3 rows");
+        .contains("Rows to blame: 1. Undecided rows: 2.", "\n3 rows\n");
     browser.saveScreenshot("violations-contract");
     assertThat(browser.listTexts(".rows tbody tr"))
         .satisfiesExactlyInAnyOrder(
             row -> assertThat(row).contains("no", "(city) -> country; (city) -> zone", "SE"),
-            row -> assertThat(row).contains("yes", "(id)", "Bern"),
-            row -> assertThat(row).contains("yes", "(id)", "Bern"));
+            row -> assertThat(row).contains("undecided", "(id)", "Bern"),
+            row -> assertThat(row).contains("undecided", "(id)", "Bern"));
   }
 
   @Test
@@ -432,7 +431,6 @@ class WebRulesTest extends WebTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "X97", message = "the notice above the broken rules")
   void doesNotSayThatTheBrokenRulesOfAPartialResultHold() throws IOException {
     uploadFile(
         "partial.csv",
@@ -449,6 +447,7 @@ class WebRulesTest extends WebTestBase {
 
     assertThat(text)
         .as("the notice above the broken rules")
+        .contains("Except for the real rules")
         .doesNotContain("Every listed item holds on all rows");
   }
 

@@ -76,7 +76,11 @@ abstract class WebTestBase {
   }
 
   String runJob(String snapshotName) {
-    JsonObject body = new JsonObject().set("snapshot", snapshotName);
+    return runJob(snapshotName, new JsonObject());
+  }
+
+  String runJob(String snapshotName, JsonObject options) {
+    JsonObject body = new JsonObject().set("snapshot", snapshotName).set("options", options);
     String jobId = sendRequest(ApiRequest.create("POST", "jobs").withBody(body)).getString("id");
     sendRequest(ApiRequest.create("GET", "jobs", jobId).withParameter("wait_millis", 60_000));
     return jobId;
@@ -106,6 +110,12 @@ abstract class WebTestBase {
 
   void submitUpload() {
     browser.click(By.cssSelector("button[type=submit]:enabled"));
+  }
+
+  void killWorker(String workerId) {
+    ProcessHandle worker = cluster.findProcess(workerId).orElseThrow();
+    worker.destroyForcibly();
+    worker.onExit().join();
   }
 
   /** Uploads a file, and waits for the page of its snapshot. */

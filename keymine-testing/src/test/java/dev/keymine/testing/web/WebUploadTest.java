@@ -12,11 +12,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a new user does first: signing in, uploading a file, and managing its snapshot. */
 class WebUploadTest extends WebTestBase {
@@ -191,17 +195,7 @@ class WebUploadTest extends WebTestBase {
   @Test
   void suggestsANameWithoutAccents() throws IOException {
     browser.clickLabel("Upload");
-    browser.waitForText("CSV options");
-    // The file system's encoding depends on the locale.
-    browser.runScript(
-        """
-        const transfer = new DataTransfer();
-        transfer.items.add(new File([''], '\u00dcbersicht M\u00e4rz.csv'));
-        const input = document.querySelector('[name=file]');
-        input.files = transfer.files;
-        input.dispatchEvent(new Event('change'));
-        """);
-    assertThat(browser.getFieldValue("snapshot")).isEqualTo("Ubersicht_Marz");
+    assertThat(getSuggestedName("\u00dcbersicht M\u00e4rz.csv")).isEqualTo("Ubersicht_Marz");
     chooseFile("-draft.csv", PAIRS);
     assertThat(browser.getFieldValue("snapshot")).isEqualTo("draft");
   }
@@ -288,6 +282,110 @@ class WebUploadTest extends WebTestBase {
     } finally {
       browser.setViewportWidth(1280);
     }
+  }
+
+  @Test
+  void suggestsDifferentNamesForWordsOfOtherScripts() {
+    browser.clickLabel("Upload");
+    // Russian, Russian that differs only in a mark, and Japanese.
+    List<String> words = List.of("\u0431\u043e\u0439", "\u0431\u043e\u0438", "\u58f2\u4e0a");
+    List<String> names =
+        words.stream().map(word -> getSuggestedName(word + "_2027-01-08.csv")).toList();
+    assertThat(names).doesNotHaveDuplicates().allMatch(name -> name.matches("\\w+_2027-01-08"));
+    assertThat(getSuggestedName(words.getFirst() + "_2027-01-09.csv"))
+        .isEqualTo(names.getFirst().replace("-01-08", "-01-09"));
+  }
+
+  @Test
+  void opensTheStoredSnapshotAfterALostResponse() throws IOException {
+    browser.clickLabel("Upload");
+    Path file = chooseFile("lost.csv", PAIRS);
+    browser.runScript(
+        """
+        const {open} = XMLHttpRequest.prototype;
+        XMLHttpRequest.prototype.open = function(method, url) {
+          if (url.includes('/uploads') && !url.includes('dry_run')) {
+            XMLHttpRequest.prototype.open = open;
+            this.addEventListener('load', (event) => {
+              event.stopImmediatePropagation();
+              this.dispatchEvent(new Event('error'));
+            });
+          }
+          open.call(this, method, url);
+        };
+        """);
+    submitUpload();
+    browser.waitForText("did not answer");
+    String id = sendRequest(ApiRequest.create("GET", "snapshots", "lost")).getString("id");
+    // As on the page of the next leader, nothing of the first attempt is remembered.
+    browser.reloadPage();
+    browser.typeText("file", file.toString());
+    submitUpload();
+    waitForRefusal(409, "No job has used");
+    assertThat(sendRequest(ApiRequest.create("GET", "snapshots", "lost")).getString("id"))
+        .isEqualTo(id);
+
+    FileTime modifiedTime = Files.getLastModifiedTime(file);
+    Files.setLastModifiedTime(Files.writeString(file, PAIRS.replace('5', '6')), modifiedTime);
+    browser.clickLabel("Upload");
+    browser.typeText("file", file.toString());
+    submitUpload();
+    assertThat(browser.waitForAlert()).contains("'lost' already exists");
+    assertThat(browser.takeConsoleErrors()).allMatch(error -> error.contains("409"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"skip_lines, Lines to skip at the start", "skip_footer, Lines to skip at the end"})
+  void namesTheFieldThatSkipsEveryLine(String fieldName, String label) throws IOException {
+    browser.clickLabel("Upload");
+    chooseFile("skipped.csv", PAIRS);
+    browser.typeText(fieldName, "9\n");
+    String message = browser.waitForAlert();
+    waitForRefusal(422, message);
+    assertThat(message).contains("\u201c" + label + "\u201d 9");
+  }
+
+  @Test
+  void suggestsNoEncodingForAnImage() throws IOException {
+    browser.clickLabel("Upload");
+    browser.typeText("file", browser.saveScreenshot("upload-empty").toRealPath().toString());
+    submitUpload();
+    String message = browser.waitForAlert();
+    waitForRefusal(422, message);
+    assertThat(message).contains("expected Parquet, or CSV").doesNotContain("windows-1252");
+  }
+
+  @Test
+  void advisesARetryAfterTheLossOfAWorker() throws IOException {
+    browser.clickLabel("Upload");
+    chooseFile("interrupted.csv", "a,b\n" + "1,2\n".repeat(1 << 22));
+    browser.limitUploadRate(100_000);
+    try {
+      submitUpload();
+      browser.waitForText(" KiB of 16.0 MiB");
+      killWorker("worker-1");
+      browser.limitUploadRate(-1);
+      assertThat(browser.waitForAlert()).containsAnyOf("retry", "Try again");
+      assertThat(browser.takeConsoleErrors()).allMatch(error -> error.contains("/uploads"));
+    } finally {
+      browser.limitUploadRate(-1);
+      cluster.startNodes();
+    }
+  }
+
+  /** Chooses an empty file without the file system, whose encoding depends on the locale. */
+  private String getSuggestedName(String fileName) {
+    browser.waitForText("CSV options");
+    browser.runScript(
+        """
+        const transfer = new DataTransfer();
+        transfer.items.add(new File([''], '%s'));
+        const input = document.querySelector('[name=file]');
+        input.files = transfer.files;
+        input.dispatchEvent(new Event('change'));
+        """
+            .formatted(fileName));
+    return browser.getFieldValue("snapshot");
   }
 
   private Optional<Path> findWorkerCopy(Path file) {

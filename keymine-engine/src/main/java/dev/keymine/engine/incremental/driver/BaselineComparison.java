@@ -72,7 +72,7 @@ public record BaselineComparison(
 
   private static String explainMissingJob(@Nullable String previous) {
     if (previous == null) {
-      return "no earlier job with the same schema and options has a file in common with this one";
+      return "no earlier job with the same schema and options has searched to its end, on a snapshot that still exists and has a file in common with this one";
     }
     return previous.equals(JobOptions.NO_PREVIOUS)
         ? "the job's options exclude earlier jobs"
