@@ -36,4 +36,7 @@ the last, its replies say that its disk is degraded, so an encoding prefers a re
 
 Such an error is recognized by the free space, and not by its text. The English texts of ENOSPC, EDQUOT and EFBIG only keep a quota or a race from counting as a fault.
 
-The expected failure above now passes. **Cost:** without a replica, the job ends 30 s later. A join reads its files on the same worker again, and so still ends as `disk_full`.
+The expected failure above now passes. **Cost:** without a replica, the job ends 30 s later.
+
+A join still read its files on the same worker again, and ended as `disk_full`, which an independent tester reproduced. It now moves off a degraded disk by the policy of [H61](bug-h61-slow-disk.md)
+(`DiskFaultTest.joinsOnTheReplicaOfAWorkerThatCannotWriteScratchFiles`). [Read errors](bug-h79-read-errors-stall-jobs.md) use the same mechanism.

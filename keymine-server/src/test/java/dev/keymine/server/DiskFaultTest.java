@@ -102,6 +102,24 @@ class DiskFaultTest {
   }
 
   @Test
+  void joinsOnTheReplicaOfAWorkerThatCannotWriteScratchFiles() throws Exception {
+    try (TestApi api = startCluster();
+        WorkerNode _ = startMonitoredWorker(api, WorkerNode.DISK_TIMEOUT)) {
+      createReplicatedSnapshot(api);
+      Path cacheDirectory = directory.resolve("state/worker-1");
+      Files.move(cacheDirectory, directory.resolve("moved"));
+      Files.createFile(cacheDirectory);
+
+      String jobPath =
+          api.submitJob(
+              "{'snapshot': 'orders', 'options': {'join': {'columns': ['id'], 'references': {'table': 'orders', 'columns': ['id']}}}}",
+              api.getCluster().getAdminToken());
+
+      assertThat(api.awaitCompletion(jobPath).toString()).contains("degraded_disks");
+    }
+  }
+
+  @Test
   void repeatsADriverWhoseWriteErrorHasEndedBeforeTheProbe() throws Exception {
     try (TestApi api = startCluster();
         WorkerNode _ = startMonitoredWorker(api, WorkerNode.DISK_TIMEOUT)) {

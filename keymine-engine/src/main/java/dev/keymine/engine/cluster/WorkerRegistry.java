@@ -112,7 +112,7 @@ public final class WorkerRegistry {
   }
 
   /**
-   * Replaces the workers whose disks are slow or have write errors, and whose rows should move to
+   * Replaces the workers whose disks are slow or have I/O errors, and whose rows should move to
    * their copies. Ignores them all if they are many of {@code workerCount}.
    */
   public void setDegradedIds(Set<String> workerIds, int workerCount) {

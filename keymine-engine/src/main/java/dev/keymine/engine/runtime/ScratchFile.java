@@ -184,6 +184,7 @@ public final class ScratchFile extends OutputStream {
         }
       }
     } catch (IOException e) {
+      disk.getHealth().recordReadError();
       throw new KeymineException(
           ErrorCode.STATE_LOST,
           "Cannot read offset=%d of a scratch file in %s: %s"

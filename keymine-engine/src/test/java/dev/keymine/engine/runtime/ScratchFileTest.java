@@ -75,12 +75,14 @@ class ScratchFileTest {
   private void assertReadFails(UnaryOperator<byte[]> corruption) throws IOException {
     byte[] data = new byte[300_000];
     random.nextBytes(data);
-    try (ScratchFile file = new ScratchFile(new SharedDisk(directory))) {
+    SharedDisk disk = new SharedDisk(directory);
+    try (ScratchFile file = new ScratchFile(disk)) {
       file.write(data);
       Path descriptor = findDescriptor();
       Files.write(descriptor, corruption.apply(Files.readAllBytes(descriptor)));
       assertThatThrownBy(() -> file.readBytes(0, data.length))
           .hasFieldOrPropertyWithValue("code", ErrorCode.STATE_LOST);
+      assertThat(disk.getHealth().isDegraded()).isTrue();
     }
   }
 

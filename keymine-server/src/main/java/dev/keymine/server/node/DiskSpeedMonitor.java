@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a worker's disk slow if its jobs wait for it at a low rate, and a probe of large blocks is
  * slow too. The jobs alone would not tell it from a busy processor or from small reads. It also
- * finds a single read or write that hangs.
+ * finds a single read or write that hangs, and reads that keep failing.
  */
 final class DiskSpeedMonitor {
   private static final System.Logger LOGGER = System.getLogger(DiskSpeedMonitor.class.getName());
@@ -42,6 +42,7 @@ final class DiskSpeedMonitor {
   private final long timeoutSampleCount;
   private final Supplier<Future<?>> startProbe;
   private volatile boolean hasHungOperation;
+  private volatile boolean hasPersistentReadErrors;
 
   // For the thread that samples.
   private final Deque<DiskHealth.Sample> window = new ArrayDeque<>();
@@ -79,12 +80,22 @@ final class DiskSpeedMonitor {
     return hasHungOperation;
   }
 
+  boolean hasPersistentReadErrors() {
+    return hasPersistentReadErrors;
+  }
+
   void takeSample() {
     try {
       DiskHealth.Sample sample = health.takeSample();
       boolean wasHung = hasHungOperation;
       hasHungOperation = sample.blockedSampleCount() > timeoutSampleCount;
+      boolean hadReadErrors = hasPersistentReadErrors;
+      hasPersistentReadErrors = health.hasPersistentReadErrors();
       updateSpeed(sample);
+      if (hasPersistentReadErrors && !hadReadErrors) {
+        LOGGER.log(
+            Level.ERROR, "Reads of the cache directory keep failing; this worker is down for 60 s");
+      }
       if (hasHungOperation && !wasHung) {
         LOGGER.log(Level.ERROR, "A read or write of the cache directory hangs");
       }

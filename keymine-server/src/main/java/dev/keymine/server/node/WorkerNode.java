@@ -143,6 +143,7 @@ public final class WorkerNode implements AutoCloseable {
                   boolean isFaulty =
                       health != DiskMonitor.Health.HEALTHY
                           || speedMonitor.hasHungOperation()
+                          || speedMonitor.hasPersistentReadErrors()
                           || driverIoErrors.hasFault();
                   if (isFaulty) {
                     lastDiskFaultNanos = System.nanoTime();

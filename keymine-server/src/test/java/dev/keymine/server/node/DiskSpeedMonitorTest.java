@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The monitor's decisions, on a simulated clock and with probes that the test ends. */
@@ -32,6 +33,22 @@ class DiskSpeedMonitorTest {
     writeForSeconds(30, 100 << 20);
 
     assertThat(probes).isEmpty();
+  }
+
+  @Test
+  void avoidsADiskAfterAReadErrorAndTakesItDownOnlyIfTheErrorsPersist() {
+    failReadsForSeconds(19);
+    assertThat(health.isDegraded()).isTrue();
+    assertThat(monitor.hasPersistentReadErrors()).isFalse();
+
+    failReadsForSeconds(1);
+    advanceSeconds(58);
+    assertThat(monitor.hasPersistentReadErrors()).isTrue();
+
+    advanceSeconds(1);
+    assertThat(health.isDegraded()).isFalse();
+    failReadsForSeconds(1);
+    assertThat(monitor.hasPersistentReadErrors()).isFalse();
   }
 
   @Test
@@ -82,6 +99,14 @@ class DiskSpeedMonitorTest {
         nowNanos += Duration.ofSeconds(1).toNanos();
       }
       monitor.takeSample();
+    }
+  }
+
+  private void failReadsForSeconds(int secondCount) {
+    for (int i = 0; i < secondCount; i++) {
+      // The threads of one attempt fail together.
+      IntStream.range(0, 32).forEach(_ -> health.recordReadError());
+      advanceSeconds(1);
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,11 +12,14 @@ import java.util.function.LongSupplier;
  * Thread-safe.
  */
 public final class DiskHealth {
-  /** Write errors with a shorter gap between them count as one fault, which lasts that long. */
+  /** Errors with a shorter gap between them count as one fault, which lasts that long. */
   private static final Duration FAULT_GAP = Duration.ofSeconds(60);
 
   /** Work is repeated for this long in each fault, so that a job without a replica ends. */
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A fault with read errors in this many separate seconds has outlasted the moves to replicas. */
+  private static final int MAX_READ_ERROR_SECOND_COUNT = 20;
 
   /** An operation may take its bytes at this rate before its time counts towards a timeout. */
   private static final long MIN_BYTES_PER_SAMPLE = 2 << 20;
@@ -47,6 +51,13 @@ public final class DiskHealth {
 
   @GuardedBy("this")
   private long lastErrorNanos;
+
+  /** The read errors of the latest fault, of which at most one a second is counted. */
+  @GuardedBy("this")
+  private int readErrorCount;
+
+  @GuardedBy("this")
+  private long lastReadErrorNanos;
 
   /**
    * The operations since the previous sample.
@@ -118,9 +129,24 @@ public final class DiskHealth {
     hasWriteError = true;
   }
 
+  /** Records a read that has failed a job's work. */
+  public synchronized void recordReadError() {
+    long nowNanos = nanoClock.getAsLong();
+    readErrorCount = hasReadFault() ? readErrorCount : 0;
+    if (readErrorCount == 0 || nowNanos - lastReadErrorNanos >= TimeUnit.SECONDS.toNanos(1)) {
+      readErrorCount++;
+      lastReadErrorNanos = nowNanos;
+    }
+  }
+
+  /** Returns whether jobs keep failing to read, so that the worker should count as down. */
+  public synchronized boolean hasPersistentReadErrors() {
+    return hasReadFault() && readErrorCount >= MAX_READ_ERROR_SECOND_COUNT;
+  }
+
   /** Returns whether other workers should serve the rows of which they have copies. */
   public boolean isDegraded() {
-    return isSlow || hasWriteFault();
+    return isSlow || hasWriteFault() || hasReadFault();
   }
 
   /** Returns whether work that began at {@code startNanos}, and could not write, is repeated. */
@@ -128,6 +154,10 @@ public final class DiskHealth {
     return hasWriteError
         && lastErrorNanos - startNanos >= 0
         && lastErrorNanos - firstErrorNanos < RETRY_TIMEOUT.toNanos();
+  }
+
+  private synchronized boolean hasReadFault() {
+    return readErrorCount > 0 && nanoClock.getAsLong() - lastReadErrorNanos < FAULT_GAP.toNanos();
   }
 
   private synchronized boolean hasWriteFault() {

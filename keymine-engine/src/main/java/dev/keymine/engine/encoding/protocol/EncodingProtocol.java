@@ -59,7 +59,7 @@ public final class EncodingProtocol {
 
   /**
    * The columns, the versions of the snapshots that it adopted from, whether a failed run has left
-   * staged shards, and whether the worker's disk is slow or has write errors.
+   * staged shards, and whether the worker's disk is slow or has I/O errors.
    */
   public record CachedColumns(
       List<CachedColumn> columns,

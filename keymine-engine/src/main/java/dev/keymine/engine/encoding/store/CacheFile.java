@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,9 @@ public final class CacheFile {
   /** The part of the disk budget that later appends use. */
   @GuardedBy("this")
   private long reservedBytes;
+
+  /** Set from a failed read to a successful one. The retries between them delay no job. */
+  private final AtomicBoolean hasReadError = new AtomicBoolean();
 
   /** The names of a published file. {@link #path} is one of them. */
   @GuardedBy("this")
@@ -228,12 +232,16 @@ public final class CacheFile {
         reader.readFully(data);
       }
     } catch (IOException e) {
+      if (isDeviceError(e) && !hasReadError.getAndSet(true)) {
+        directory.disk.getHealth().recordReadError();
+      }
       throw createReadFailure(e);
     } finally {
       if (reader != null) {
         returnReader(reader);
       }
     }
+    hasReadError.compareAndSet(true, false);
     return data;
   }
 
@@ -320,6 +328,13 @@ public final class CacheFile {
   static boolean isIoError(KeymineException failure) {
     return failure.getCause() instanceof IOException
         && !(failure.getCause() instanceof EOFException);
+  }
+
+  /** A truncated or deleted file, or a lack of descriptors, says nothing of the disk. */
+  private static boolean isDeviceError(IOException failure) {
+    return !(failure instanceof EOFException
+        || failure instanceof FileNotFoundException
+        || failure instanceof OpenException);
   }
 
   /** Returns whether a read threw {@code failure} because it could not open a readable file. */

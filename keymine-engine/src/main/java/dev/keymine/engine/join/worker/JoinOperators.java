@@ -121,7 +121,8 @@ public record JoinOperators(WorkerContext context, ShuffleOperators shuffles) {
                 batches.size(),
                 ValueRecords::new,
                 (records, index) -> {
-                  records.loadRecords(batches.get(index).stream().map(store::readRun).toList());
+                  records.loadRecords(
+                      batches.get(index).stream().map(ScanStore.Run::readRecords).toList());
                   ValueRecords.Partitioned sorted =
                       records.partitionRecords(
                           hasher,

@@ -65,7 +65,7 @@ final class LongValueIndex {
     if (entry == null) {
       return false;
     }
-    ByteSlice stored = shard.readBytes(entry.location);
+    ByteSlice stored = entry.location.readRecords();
     if (!Arrays.equals(stored.data(), 0, stored.length(), values.data(), start, start + length)) {
       return false;
     }
@@ -80,7 +80,7 @@ final class LongValueIndex {
       entries.putIfAbsent(
           new Fingerprint(
               keyIndex, hasher.hash(values.data(), values.starts()[valueIndex], length)),
-          new Entry(new ScanStore.Run(offset, length)));
+          new Entry(new ScanStore.Run(shard.file, offset, length)));
     }
   }
 
@@ -101,7 +101,7 @@ final class LongValueIndex {
     long rowCount = 0;
     for (int index = 0; index < keyEntries.size(); index++) {
       Entry entry = keyEntries.get(index);
-      ByteSlice value = shard.readBytes(entry.location);
+      ByteSlice value = entry.location.readRecords();
       ByteCursor header = new ByteCursor(new byte[ValueRecords.MAX_HEADER_BYTES], 0);
       ValueRecords.writeHeader(keyIndex, entry.unwrittenRowCount, value.length(), header);
       run.write(header.data, 0, header.position);

@@ -60,13 +60,14 @@ final class ValueScanner {
     if (scan.shards().stream().allMatch(source -> store.shards.containsKey(source.shardIndex()))) {
       return Map.of();
     }
+    ScanStore.RunFile file = store.startAttempt();
     try (MemoryAccount memory = new MemoryAccount(context.getMemory(tag))) {
       memory.reserve(combinerBytes * compute.getThreadCount());
       Map<ValueScan.Source, ScanStore.ShardRuns> verified = new ConcurrentHashMap<>();
       Map<Integer, String> failures =
           files.runForShards(source -> {
             if (!store.shards.containsKey(source.shardIndex())) {
-              ScanStore.ShardRuns shard = store.new ShardRuns();
+              ScanStore.ShardRuns shard = new ScanStore.ShardRuns(file);
               files.readSplits(source, split -> combineSplit(split, source.tableIndex(), shard));
               verified.put(source, shard);
             }
@@ -78,6 +79,8 @@ final class ValueScanner {
         store.shards.put(source.shardIndex(), shard);
       });
       return failures;
+    } finally {
+      file.finishAttempt();
     }
   }
 

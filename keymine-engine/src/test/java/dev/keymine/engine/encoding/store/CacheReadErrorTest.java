@@ -75,6 +75,7 @@ class CacheReadErrorTest {
     Path file = addFile(kind);
     injectFault(file, failsLookup ? file : FAILING_FILE);
     assertReadFails(kind);
+    assertThat(directory.disk.getHealth().isDegraded()).isEqualTo(!failsLookup);
     retryFailedReads();
     assertNotListed(kind);
 

@@ -47,7 +47,7 @@ class ValueCombinerTest {
   private int combineValues(int valueCount, long maxBytes, int hashBits) {
     ScanStore store = new ScanStore(new SharedDisk(directory));
     try {
-      ScanStore.ShardRuns shard = store.new ShardRuns();
+      ScanStore.ShardRuns shard = new ScanStore.ShardRuns(store.startAttempt());
       ValueCombiner combiner = new ValueCombiner(shard, ValueHasher.withBits(hashBits), maxBytes);
       Map<String, Long> expected = new HashMap<>();
       Random random = new Random(1);
@@ -66,7 +66,7 @@ class ValueCombinerTest {
       ValueRecords records = new ValueRecords();
       int recordCount = 0;
       for (ScanStore.Run run : shard.runs) {
-        records.loadRecords(List.of(store.readRun(run)));
+        records.loadRecords(List.of(run.readRecords()));
         recordCount += records.count;
         for (int i = 0; i < records.count; i++) {
           String value = new String(records.data, records.starts[i], records.lengths[i], UTF_8);
