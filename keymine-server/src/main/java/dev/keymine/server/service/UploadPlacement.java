@@ -31,6 +31,14 @@ record UploadPlacement(ClusterState state, WorkerDirectory directory) {
         Math.max(state.listWorkers().size(), state.getDeclaredWorkerCount()), 1, MIN_COPY_COUNT);
   }
 
+  /**
+   * Returns how many copies replace the coordinators' file of a restored upload. The workers
+   * register one by one after a restore, so only a confirmed size shows that no second will come.
+   */
+  int getRestoredCopyCount() {
+    return state.getConfirmedWorkerCount() == 0 ? MIN_COPY_COUNT : getRequiredCopyCount();
+  }
+
   /** Returns the workers for a new file, or throws if there are too few. */
   List<String> selectNewWorkers(long sizeBytes) {
     int requiredCount = getRequiredCopyCount();

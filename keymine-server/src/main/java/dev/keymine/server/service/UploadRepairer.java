@@ -257,7 +257,7 @@ final class UploadRepairer {
     copies.keySet().removeAll(surplusIds);
     var _ = updateManifest(snapshot, shardIndex, listedIds, copies);
     if (restoredFile != null
-        && listWorkers(copies, CopyStatus.INTACT).size() >= placement.getRequiredCopyCount()) {
+        && listWorkers(copies, CopyStatus.INTACT).size() >= placement.getRestoredCopyCount()) {
       log.submitCommand(new Command.ReleaseRestoredFile(snapshot.name(), snapshot.id()));
     }
     for (String workerId : surplusIds) {

@@ -70,6 +70,26 @@ class UploadBackupTest extends UploadClusterFixture {
   }
 
   @Test
+  void keepsARestoredUploadOnTheCoordinatorsWhileOnlyTheFirstWorkerHasRegistered()
+      throws IOException {
+    uploadFile("first", UploadRequest.DEFAULT_LIFETIME);
+    uploadFile("second", UploadRequest.DEFAULT_LIFETIME);
+    restoreWithoutWorkers(createBackup(), "restored");
+    ClusterService service = cluster.getLeader();
+    long storedBytes = service.getMetrics().resultBytes();
+    Files.createDirectories(cluster.getDataRoot("new-0"));
+
+    cluster.startWorker("new-0");
+
+    // Uploads are repaired in turn, so the repair of one has ended when both have a copy.
+    waitUntil(() -> listLocations("first").size() + listLocations("second").size() == 2);
+    assertThat(service.getMetrics().resultBytes()).isPositive().isEqualTo(storedBytes);
+
+    service.setClusterSize(User.ADMIN, 1);
+    waitUntil("the coordinators release the files", () -> service.getMetrics().resultBytes() == 0);
+  }
+
+  @Test
   void readsTheIntactCopy() throws IOException {
     Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
     for (String workerId : listLocationsInOrder("orders").subList(0, 2)) {
