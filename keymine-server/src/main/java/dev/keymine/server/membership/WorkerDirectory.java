@@ -257,12 +257,12 @@ public final class WorkerDirectory {
 
   /**
    * Tells the workers which shards of {@code snapshots}, which jobs need, no worker has that is
-   * known to be alive. An unknown one may be that which the previous leader had found dead.
+   * known to stay. An unknown one may be that which the previous leader had found dead.
    */
   public synchronized void publishLostShards(List<Snapshot> snapshots) {
     List<LostShards> next = new ArrayList<>();
     for (Snapshot snapshot : snapshots) {
-      Set<String> lostIds = Set.copyOf(listShardsOnlyOn(snapshot, id -> !isAlive(id)));
+      Set<String> lostIds = Set.copyOf(listShardsOnlyOn(snapshot, id -> !isStaying(id)));
       if (!lostIds.isEmpty()) {
         next.add(
             new LostShards(

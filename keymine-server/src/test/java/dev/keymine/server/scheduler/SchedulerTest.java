@@ -87,17 +87,7 @@ class SchedulerTest {
 
   @Test
   void tellsWorkersTheLostShardsOfAJobUntilItEnds() {
-    Heartbeat heartbeat =
-        new Heartbeat(
-            Fixtures.createWorker(1),
-            false,
-            null,
-            0,
-            List.of(),
-            List.of(),
-            List.of(),
-            Fixtures.WORKER_REPORT,
-            null);
+    Heartbeat heartbeat = createIdleHeartbeat();
     var _ = startJob(0);
     scheduler.runRound(1);
     assertThat(directory.answerHeartbeat(heartbeat).lostShards()).isEmpty();
@@ -124,23 +114,26 @@ class SchedulerTest {
     assertThat(directory.answerHeartbeat(heartbeat).lostShards()).isEmpty();
   }
 
+  /** The copies of its rows are the last ones from its exit, which the leader notices later. */
+  @Test
+  void reportsTheShardsOfALeavingWorkerAsLost() {
+    var _ = startJob(0);
+    scheduler.runRound(1);
+
+    directory.recordDeparture(Fixtures.createWorker(0));
+    scheduler.runRound(2);
+
+    assertThat(directory.answerHeartbeat(createIdleHeartbeat()).lostShards())
+        .containsExactly(new LostShards(SNAPSHOT.id(), List.of(0)));
+  }
+
   /** Its first reply replaces the list of the previous leader. */
   @Test
   void reportsAShardAsLostUntilANewLeaderHasHeardItsWorker() {
     var _ = startJob(0);
     WorkerDirectory newDirectory = new WorkerDirectory(state.listWorkers(), _ -> true, () -> {});
     var _ = new Scheduler(state, log, newDirectory, (_, _) -> {});
-    Heartbeat heartbeat =
-        new Heartbeat(
-            Fixtures.createWorker(1),
-            false,
-            null,
-            0,
-            List.of(),
-            List.of(),
-            List.of(),
-            Fixtures.WORKER_REPORT,
-            null);
+    Heartbeat heartbeat = createIdleHeartbeat();
 
     assertThat(newDirectory.answerHeartbeat(heartbeat).lostShards())
         .containsExactly(new LostShards(SNAPSHOT.id(), List.of(0)));
@@ -493,5 +486,18 @@ class SchedulerTest {
     directory.answerHeartbeat(
         new Heartbeat(
             worker, true, null, 0, drivers, List.of(), List.of(), Fixtures.WORKER_REPORT, null));
+  }
+
+  private static Heartbeat createIdleHeartbeat() {
+    return new Heartbeat(
+        Fixtures.createWorker(1),
+        false,
+        null,
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        Fixtures.WORKER_REPORT,
+        null);
   }
 }

@@ -24,8 +24,8 @@ public final class SegmentProtocol {
   public record StoredSplits(String encodingId, List<Integer> splitIds) {}
 
   /**
-   * The shards of an unfinished job's snapshot that no live worker has. Until one does, nothing of
-   * the snapshot can be encoded again.
+   * The shards of an unfinished job's snapshot that no staying worker has. Until one does, nothing
+   * of the snapshot can be encoded again.
    */
   public record LostShards(String snapshotId, List<Integer> shardIndexes) {}
 
