@@ -3,6 +3,7 @@ package dev.keymine.server.worker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobProgress;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;
 import dev.keymine.engine.job.JobListener;
@@ -45,6 +46,11 @@ public final class DriverHost implements AutoCloseable {
 
   /** A job that ends sooner stores no interim result. */
   private static final Duration INTERIM_DELAY = Duration.ofSeconds(5);
+
+  /** A coordinator deletes its copy of a silent leader's file after at most 10 s and one round. */
+  private static final Duration ABANDONED_COPY_LIFETIME = Duration.ofSeconds(15);
+
+  private static final Duration FULL_DISK_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final BiFunction<JobSpecification, JobListener, ComputedResult> runJob;
   private final LeaderClient leader;
@@ -286,10 +292,26 @@ public final class DriverHost implements AutoCloseable {
       int index = deliveryCount.incrementAndGet();
       deliveriesByIndex.put(index, delivery);
       try {
-        leader.callUntilAnswered(
-            new DeliverResult(id, index, Version.CURRENT, delivery.readChunk(0)));
+        while (!tryDeliverFile(index, delivery)) {
+          Futures.sleep(FULL_DISK_RETRY_DELAY);
+        }
       } finally {
         deliveriesByIndex.remove(index);
+      }
+    }
+
+    /** Returns false if the copies of an earlier leader may still take the file's disk space. */
+    private boolean tryDeliverFile(int index, Delivery delivery) {
+      try {
+        leader.callUntilAnswered(
+            new DeliverResult(id, index, Version.CURRENT, delivery.readChunk(0)));
+        return true;
+      } catch (KeymineException e) {
+        if (e.getCode() != ErrorCode.DISK_FULL
+            || !leader.hasChangedTermWithin(ABANDONED_COPY_LIFETIME)) {
+          throw e;
+        }
+        return false;
       }
     }
 

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,11 @@ public final class LeaderClient {
 
   private volatile @Nullable Long lastHeartbeatNanos;
 
+  /** The latest term whose leader was called, or 0. */
+  private final AtomicLong calledTerm = new AtomicLong();
+
+  private volatile @Nullable Long termChangeNanos;
+
   private record Leader(String id, long term) {}
 
   public LeaderClient(Transport transport, Set<String> coordinatorIds) {
@@ -51,6 +57,10 @@ public final class LeaderClient {
    */
   public <R> R call(Request<R> request) {
     Leader target = resolveLeader();
+    long earlierTerm = calledTerm.getAndSet(target.term());
+    if (earlierTerm != 0 && earlierTerm != target.term()) {
+      termChangeNanos = System.nanoTime();
+    }
     CompletableFuture<R> reply = transport.send(target.id(), request);
     Thread monitor = Thread.startVirtualThread(() -> monitorLeadership(target, reply));
     try {
@@ -77,8 +87,15 @@ public final class LeaderClient {
   }
 
   public boolean hasAcceptedHeartbeatWithin(Duration period) {
-    Long replyNanos = lastHeartbeatNanos;
-    return replyNanos != null && System.nanoTime() - replyNanos <= period.toNanos();
+    return isWithin(lastHeartbeatNanos, period);
+  }
+
+  boolean hasChangedTermWithin(Duration period) {
+    return isWithin(termChangeNanos, period);
+  }
+
+  private static boolean isWithin(@Nullable Long eventNanos, Duration period) {
+    return eventNanos != null && System.nanoTime() - eventNanos <= period.toNanos();
   }
 
   /**
