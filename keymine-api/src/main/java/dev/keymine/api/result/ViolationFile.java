@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.input.UnsynchronizedBufferedInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +38,14 @@ public final class ViolationFile {
   private static final int REMOVAL_MAGIC = 0x4b4d5634;
   private static final int BUFFER_BYTES = 1 << 16;
 
+  /** A reader needs little memory for shorter rows. */
+  private static final int LONG_ROW_BYTES = 256 << 10;
+
   /** The first columns of the listing of a contract: the rules that a row breaks, and may break. */
   public static final List<String> RULE_COLUMNS = List.of("_rules", "_undecided_rules");
 
   private final DataInputStream input;
+  private final IORunnable prepareLongRow;
   private final Header header;
   private final List<DataType> types;
   private final @Nullable RemovalTarget removalTarget;
@@ -108,6 +113,12 @@ public final class ViolationFile {
 
   /** Reads the header. The caller closes {@code source}. */
   public ViolationFile(InputStream source) throws IOException {
+    this(source, () -> {});
+  }
+
+  /** The same. {@code prepareLongRow} runs whenever the buffer is about to grow for a long row. */
+  public ViolationFile(InputStream source, IORunnable prepareLongRow) throws IOException {
+    this.prepareLongRow = prepareLongRow;
     input =
         new DataInputStream(
             new UnsynchronizedBufferedInputStream.Builder()
@@ -180,6 +191,9 @@ public final class ViolationFile {
         return block;
       }
       int partialBytes = bufferEnd - bufferStart;
+      if (partialBytes >= LONG_ROW_BYTES) {
+        prepareLongRow.run();
+      }
       buffer =
           Arrays.copyOfRange(
               buffer, bufferStart, bufferStart + Math.max(blockBytes, 2 * partialBytes));
@@ -190,6 +204,27 @@ public final class ViolationFile {
         throw new EOFException("The listing ends before its last row");
       }
     }
+  }
+
+  /** Skips all rows, of which none may have been read, and returns the bytes of the longest. */
+  public long measureLongestRow() throws IOException {
+    long maxBytes = 0;
+    for (long rowIndex = 0; rowIndex < header.rowCount; rowIndex++) {
+      input.skipNBytes(Long.BYTES);
+      long rowBytes = skipValue();
+      input.skipNBytes(Long.BYTES + 1);
+      for (int i = 0; i < types.size(); i++) {
+        rowBytes += skipValue();
+      }
+      maxBytes = Math.max(maxBytes, rowBytes);
+    }
+    return maxBytes;
+  }
+
+  private long skipValue() throws IOException {
+    long length = Math.max(0, input.readInt());
+    input.skipNBytes(length);
+    return Integer.BYTES + length;
   }
 
   /** Returns raw values as users read them; NULL is null. */

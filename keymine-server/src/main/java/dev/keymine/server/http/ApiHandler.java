@@ -145,8 +145,11 @@ final class ApiHandler extends Handler.Abstract {
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       ErrorResponse error = ErrorResponse.from(failure);
       metrics.recordRequest(routeName, error.status(), System.nanoTime() - startNanos);
-      boolean disconnected = response.isCommitted() && failure instanceof IOException;
-      if (error.status() == HttpStatus.INTERNAL_SERVER_ERROR_500 && !disconnected) {
+      // The client of a committed response learns no cause.
+      if (response.isCommitted()
+          ? !(failure instanceof IOException)
+          : error.status() == HttpStatus.INTERNAL_SERVER_ERROR_500
+              || KeymineException.from(failure).getCode() == ErrorCode.MEMORY_EXHAUSTED) {
         LOGGER.log(System.Logger.Level.WARNING, "Request " + routeName + " failed", failure);
       }
       if (response.isCommitted()) {

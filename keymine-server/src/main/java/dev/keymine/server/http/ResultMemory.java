@@ -64,6 +64,19 @@ final class ResultMemory {
     return Math.min(userLimitBytes, Math.max(shareBytes, capacityBytes / 2 - reservedBytes));
   }
 
+  /**
+   * Reserves memory for a listing that cannot run with less. A user's only listing may exceed the
+   * share, since it could otherwise not start beside another user's.
+   */
+  Reservation reserveForLongRows(String userName, long requestedBytes) {
+    long sizeBytes = Math.min(requestedBytes, capacityBytes / 2);
+    return reserveBytes(userName, sizeBytes, sizeBytes, () -> countLongRowBytes(userName));
+  }
+
+  private synchronized long countLongRowBytes(String userName) {
+    return bytesByUser.containsKey(userName) ? countListingBytes(userName) : countFreeBytes();
+  }
+
   private synchronized long countFreeBytes() {
     return capacityBytes - reservedBytes;
   }

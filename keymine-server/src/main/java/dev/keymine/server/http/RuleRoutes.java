@@ -139,14 +139,19 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
             exchange.query().findString("keep") == null
                 ? null
                 : exchange.query().getBoolean("keep"));
-    try (SeekableByteChannel listing =
-        service.getResultContent(exchange.getCaller(), job.id()).openChannel()) {
-      ViolationFile file = new ViolationFile(Channels.newInputStream(listing));
+    FileContent content = service.getResultContent(exchange.getCaller(), job.id());
+    try (LongRowMemory rowMemory = new LongRowMemory(memory, exchange.getCaller().name(), content);
+        SeekableByteChannel listing = content.openChannel()) {
+      // Parquet has a reservation of its own, which a second one would wait for.
+      ViolationFile file =
+          new ViolationFile(
+              Channels.newInputStream(listing),
+              format == ListingFormat.PARQUET ? () -> {} : rowMemory::reserveHeap);
       switch (format) {
         case CSV ->
             exchange.sendStream(
                 "text/csv; charset=utf-8", output -> ViolationCsv.writeRows(file, subset, output));
-        case SQL -> sendStatements(exchange, file, job, subset);
+        case SQL -> sendStatements(exchange, file, content, subset, rowMemory);
         case PARQUET -> sendParquet(exchange, file, listing.size(), subset);
         case JSON ->
             exchange.sendStream(Exchange.JSON_TYPE, output -> writeJson(file, subset, output));
@@ -154,16 +159,21 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
     }
   }
 
-  private void sendStatements(Exchange exchange, ViolationFile file, JobView job, RowSubset subset)
+  private static void sendStatements(
+      Exchange exchange,
+      ViolationFile file,
+      FileContent content,
+      RowSubset subset,
+      LongRowMemory rowMemory)
       throws IOException {
     if (!subset.equals(RowSubset.ALL)) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT, "format=sql takes neither limit nor keep");
     }
     ViolationSql statements = new ViolationSql(file);
-    try (SeekableByteChannel listing =
-        service.getResultContent(exchange.getCaller(), job.id()).openChannel()) {
-      ViolationFile copy = new ViolationFile(Channels.newInputStream(listing));
+    try (SeekableByteChannel listing = content.openChannel()) {
+      ViolationFile copy =
+          new ViolationFile(Channels.newInputStream(listing), rowMemory::reserveHeap);
       exchange.sendStream("application/sql", output -> statements.writeStatements(copy, output));
     }
   }
