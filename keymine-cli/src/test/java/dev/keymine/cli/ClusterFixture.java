@@ -15,13 +15,18 @@ import java.util.Map;
 /** Three coordinator and two worker processes, with the two versions of {@link Shipments}. */
 record ClusterFixture(LocalCluster cluster, ClientConfig config) implements AutoCloseable {
   static ClusterFixture start(Path directory) throws IOException {
+    return start(directory, /* coordinatorCount= */ 3);
+  }
+
+  static ClusterFixture start(Path directory, int coordinatorCount) throws IOException {
     Path dataRoot = directory.resolve("data");
     Shipments.writeShard(dataRoot.resolve("worker-0/before/0.csv"), Shipments.FIRST_SHARD);
     Shipments.writeShard(dataRoot.resolve("worker-1/before/1.csv"), Shipments.SECOND_SHARD);
     Shipments.writeShard(dataRoot.resolve("worker-0/after/0.csv"), Shipments.FIRST_SHARD);
     Shipments.writeShard(dataRoot.resolve("worker-1/after/1.csv"), Shipments.VIOLATING_SHARD);
     LocalCluster cluster =
-        LocalCluster.create(directory.resolve("cluster"), ClusterSettings.of(2, 3, dataRoot));
+        LocalCluster.create(
+            directory.resolve("cluster"), ClusterSettings.of(2, coordinatorCount, dataRoot));
     cluster.bindToCurrentProcess();
     cluster.startNodes();
     return new ClusterFixture(cluster, ClientConfig.load(cluster.getClientConfigFile(), null));

@@ -93,13 +93,13 @@ public final class PruneCommand extends ClientCommand {
     int jobCount = 0;
     for (JsonObject job : listJobs(client)) {
       boolean isCandidate = isSelected(job, "snapshot") && job.hasValue("finished_at");
-      // Failed jobs do not count, so that a week of failures cannot displace the last results.
+      // Failed jobs and lost results do not count, so that they cannot displace the last results.
+      String group = job.getString("owner") + "/" + job.getString("kind");
       boolean isKept =
-          isCandidate
-              && hasUsableResult(job)
-              && countsByOwner.merge(
-                      job.getString("owner") + "/" + job.getString("kind"), 1, Integer::sum)
-                  <= keptCount;
+          isCandidate && hasUsableResult(job) && countsByOwner.getOrDefault(group, 0) < keptCount;
+      if (isKept && isResultIntact(client, job)) {
+        countsByOwner.merge(group, 1, Integer::sum);
+      }
       if (isCandidate && !isKept && Instant.parse(job.getString("finished_at")).isBefore(cutoff)) {
         if (dryRun || tryDeleteJob(client, job)) {
           printDeletion("job", job.getString("id"), job, "finished_at");
@@ -141,6 +141,24 @@ public final class PruneCommand extends ClientCommand {
     Instant clusterCutoff = Instant.parse(client.send(request).getString("time"));
     Instant localCutoff = Instant.now().minus(minimumAge);
     return clusterCutoff.isBefore(localCutoff) ? clusterCutoff : localCutoff;
+  }
+
+  /** Returns false if the result is lost, or the job was deleted since the listing. */
+  private boolean isResultIntact(ApiClient client, JsonObject job) {
+    String jobId = job.getString("id");
+    try {
+      client.send(
+          ApiRequest.create("GET", "jobs", jobId, "file").withParameter("verify_only", true));
+      return true;
+    } catch (KeymineException failure) {
+      if (failure.getCode() != ErrorCode.STATE_LOST && failure.getCode() != ErrorCode.NOT_FOUND) {
+        throw failure;
+      }
+      getEnvironment()
+          .printMessage(
+              "Job " + jobId + " does not count for --keep-last: " + failure.getMessage());
+      return false;
+    }
   }
 
   /** Returns false if the job was deleted since the listing. */

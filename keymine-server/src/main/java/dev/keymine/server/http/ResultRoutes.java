@@ -84,7 +84,8 @@ final class ResultRoutes {
             "GET",
             "/jobs/{id}/file",
             exchange -> limiter.execute(this::sendFile, exchange),
-            "interim"));
+            "interim",
+            "verify_only"));
   }
 
   private Route.Action withResult(ResultAction action) {
@@ -149,6 +150,11 @@ final class ResultRoutes {
   }
 
   private void sendFile(Exchange exchange) throws IOException {
+    if (exchange.query().getBoolean("verify_only")) {
+      service.verifyResult(exchange.getCaller(), exchange.pathVariable());
+      exchange.sendNoContent();
+      return;
+    }
     FileContent file = getRequestedFile(exchange, exchange.pathVariable());
     if (service.getJob(exchange.getCaller(), exchange.pathVariable()).options().getType()
         == JobType.PROFILE) {

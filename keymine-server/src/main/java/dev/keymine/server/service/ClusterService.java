@@ -155,6 +155,9 @@ public interface ClusterService {
    */
   FileContent getResultContent(User caller, String jobId);
 
+  /** Fails as {@link #getResultContent}, but reveals no content, and so needs no audit entry. */
+  void verifyResult(User caller, String jobId);
+
   /** The same, but for a job in any other state its latest interim result, if it has one. */
   FileContent getLatestResultContent(User caller, String jobId);
 

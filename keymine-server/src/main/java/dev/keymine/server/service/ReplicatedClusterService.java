@@ -41,7 +41,6 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -344,32 +343,31 @@ public final class ReplicatedClusterService implements ClusterService {
 
   @Override
   public FileContent getResultContent(User caller, String jobId) {
-    return store
-        .getFiles()
-        .getVerifiedContent(selectResultFile(caller, jobId, JobRecord::findFinalResult));
+    return openResult(caller, jobId, JobRecord::findFinalResult);
   }
 
   @Override
   public FileContent getLatestResultContent(User caller, String jobId) {
-    return store.getFiles().getVerifiedContent(selectResultFile(caller, jobId, JobRecord::result));
+    return openResult(caller, jobId, JobRecord::result);
   }
 
-  private FileReference selectResultFile(
+  @Override
+  public void verifyResult(User caller, String jobId) {
+    JobViews views = awaitCurrentState().jobViews();
+    JobRecord job = getVisibleJob(caller, jobId);
+    FileReference file = StoredResults.requireFile(job.findFinalResult(), views, job, caller);
+    var _ = store.getFiles().getVerifiedContent(file);
+  }
+
+  private FileContent openResult(
       User caller, String jobId, Function<JobRecord, @Nullable StoredResult> selectResult) {
     JobViews views = awaitCurrentState().jobViews();
     JobRecord job = state.readJobs(jobs -> jobs.getJob(jobId));
     checkReader(caller, job.submission());
-    StoredResult result = selectResult.apply(job);
-    if (result == null) {
-      throw new KeymineException(
-          ErrorCode.CONFLICT,
-          "Job %s has no result: it is %s"
-              .formatted(
-                  jobId, views.createView(job, caller).state().name().toLowerCase(Locale.ROOT)));
-    }
+    FileReference file = StoredResults.requireFile(selectResult.apply(job), views, job, caller);
     getTerm().series().checkBaselineReader(caller, job);
     openAudit(caller).recordResultAccess(job.submission());
-    return result.file();
+    return store.getFiles().getVerifiedContent(file);
   }
 
   @Override

@@ -365,10 +365,15 @@ paths:
       summary: Download the whole result in the binary form that `keymine result` reads
       parameters:
         - {$ref: "#/components/parameters/Interim"}
+        - name: verify_only
+          in: query
+          description: Only verify the final result against its checksum; a lost one gives `state_lost`
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: Chunked, as the result is
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "204": {description: "With `verify_only`: the result is intact"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/jobs/{id}/items:
     parameters: [{$ref: "#/components/parameters/Id"}]
