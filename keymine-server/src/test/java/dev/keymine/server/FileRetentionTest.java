@@ -147,7 +147,7 @@ class FileRetentionTest {
 
       waitUntil("the clocks disagree", () -> !isExpired.getAsBoolean());
       // The time from which "prune" counts.
-      waitUntil(() -> !isExpired.getAsBoolean() && hasConfirmedTimeIn1970());
+      waitUntil(() -> !isExpired.getAsBoolean() && hasCutoffBefore(Duration.ofDays(1).toMillis()));
       workerTimeMillis.set(System.currentTimeMillis());
       waitUntil("the clocks agree", isExpired);
     }
@@ -210,9 +210,7 @@ class FileRetentionTest {
       service.setWorkerDraining(User.ADMIN, "fast", true);
       waitUntil(
           "the cutoff stays at the start of the dispute",
-          () ->
-              readingCount.get() > 0
-                  && service.computeCutoffMillis(0) < System.currentTimeMillis() - 1000);
+          () -> readingCount.get() > 0 && hasCutoffBefore(System.currentTimeMillis() - 1000));
       uploadFile(() -> {});
       long createTimeMillis = service.getSnapshot(User.ADMIN, "orders").createTimeMillis();
       assertThat(service.computeCutoffMillis(0)).isLessThan(createTimeMillis);
@@ -389,9 +387,10 @@ class FileRetentionTest {
     return jobId;
   }
 
-  private boolean hasConfirmedTimeIn1970() {
+  /** A leader has no cutoff until its first comparison of the clocks has ended. */
+  private boolean hasCutoffBefore(long timeMillis) {
     try {
-      return cluster.getLeader().computeCutoffMillis(0) < Duration.ofDays(1).toMillis();
+      return cluster.getLeader().computeCutoffMillis(0) < timeMillis;
     } catch (KeymineException _) {
       return false;
     }
