@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -144,19 +145,17 @@ class StragglerTest {
           NearMissTable.createConfigBuilder(SearchConfig.ShuffleMode.WIDE, 1 << 20)
               .setStragglerMargin(Duration.ofMillis(100))
               .build();
-      Queue<LoadTask> loads = new ConcurrentLinkedQueue<>();
-      AtomicBoolean hasBlocked = new AtomicBoolean();
-      AtomicBoolean hasBackup = new AtomicBoolean();
+      AtomicReference<LoadTask> blockedLoad = new AtomicReference<>();
+      CompletableFuture<Boolean> hasBackup = new CompletableFuture<>();
       cluster.network.setInterceptor(message -> {
         if (message.request() instanceof LoadTask load) {
-          loads.add(load);
-          if (cluster.getPhase().equals("search") && !hasBlocked.getAndSet(true)) {
-            hasBackup.set(
-                Conditions.pollCondition(
-                    () ->
-                        loads.stream().filter(other -> other.stageId() == load.stageId()).count()
-                            > 1,
-                    Duration.ofSeconds(3)));
+          if (cluster.getPhase().equals("search") && blockedLoad.compareAndSet(null, load)) {
+            var _ = Conditions.pollCondition(hasBackup::isDone, Duration.ofSeconds(3));
+            hasBackup.complete(false);
+          } else if (blockedLoad.get() instanceof LoadTask blocked
+              && blocked.stageId() == load.stageId()) {
+            // The backup records itself, since its result interrupts the blocked request.
+            hasBackup.complete(true);
           }
         }
         return cluster.network.deliverMessage(message);
@@ -167,8 +166,9 @@ class StragglerTest {
       var _ =
           cluster.runJob(DRIVER_ID, FaultyCluster.createTag("job", 1), snapshot, options, config);
 
-      assertThat(hasBlocked).isTrue();
-      assertThat(hasBackup).as("a backup of the blocked task has started").isTrue();
+      assertThat(hasBackup)
+          .as("a backup of the blocked task has started")
+          .isCompletedWithValue(true);
     }
   }
 
