@@ -1,10 +1,13 @@
 package dev.keymine.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.keymine.engine.search.level.protocol.CheckCandidates;
 import dev.keymine.engine.search.region.protocol.ValidateRows;
 import dev.keymine.engine.shuffle.protocol.PackRows;
 import dev.keymine.kernel.record.ShuffleKey;
 import dev.keymine.testing.FaultyNetwork.Message;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +22,9 @@ import java.util.function.IntPredicate;
  * work that no route waits for them, and the later rounds are blocked.
  */
 final class PivotBlocker implements FaultyNetwork.Interceptor {
+  /** Ends the wait for a pass that takes steps without end. */
+  private static final Duration PASS_TIMEOUT = Duration.ofMinutes(2);
+
   private static final long FIRST_ROUND_WORK = 1L << 40;
 
   private final FaultyCluster cluster;
@@ -76,7 +82,11 @@ final class PivotBlocker implements FaultyNetwork.Interceptor {
 
   /** The pass can be most of a job, so the timeout of a wait applies to each of its steps. */
   private void awaitPassEnd() {
+    long deadlineNanos = System.nanoTime() + PASS_TIMEOUT.toNanos();
     while (!hasPassEnded.getAsBoolean()) {
+      assertThat(deadlineNanos - System.nanoTime())
+          .as("nanoseconds left until the background pass ends")
+          .isPositive();
       int knownCount = stepCount.get();
       FaultyCluster.waitUntil(
           "the background pass has ended or taken a step",
