@@ -10,7 +10,7 @@
 
 A reader that an earlier call had consumed was an empty table too. The client now remembers, weakly, each pyarrow reader that has yielded rows, and refuses it (`test_refuses_a_reader_that_an_earlier_call_has_consumed`).
 
-**What remains.** A reader that other code has consumed, or one of another library, cannot be told from one of an empty table.
+A reader that other code has consumed is refused since [W150](bug-w150-consumed-stream-is-empty.md).
 
 **Test.** `test_reads_a_stream_with_two_names_once` failed before the fix.
 

@@ -10,7 +10,7 @@ import pyarrow.parquet
 import pytest
 
 import keymine
-from keymine.tables import open_table_file
+from keymine.tables import open_stream, open_table_file
 
 DISTINCT_VALUES: dict[str, list[Any]] = {
     "text": ["", None],
@@ -108,3 +108,37 @@ def test_does_not_take_a_column_for_a_frame_attribute(
     frame = pandas.DataFrame({names[0]: [1, 2], names[1]: [7, 7]})
     for table in [frame, duckdb.from_df(frame)]:
         assert client.profile(table).keys == [(names[0],)]
+
+
+def _count_written_rows(table: Any) -> int:
+    with open_table_file(open_stream(table)) as path:
+        return int(pyarrow.parquet.read_metadata(path).num_rows)
+
+
+def test_refuses_a_relation_over_a_consumed_reader() -> None:
+    relation = duckdb.connect().from_arrow(pyarrow.table({"id": [1, 1]}).to_reader())
+    assert _count_written_rows(relation) == 2
+    for table in [relation, relation.filter("id > 0")]:
+        with pytest.raises(ValueError, match="consumed"):
+            _count_written_rows(table)
+
+
+def test_refuses_a_reader_that_a_later_query_has_ended() -> None:
+    connection = duckdb.connect()
+    left, right = (connection.sql("FROM range(3)").to_arrow_reader() for _ in range(2))
+    with pytest.raises(ValueError, match="later query"):
+        _count_written_rows(left)
+    assert _count_written_rows(right) == 3
+
+
+def test_refuses_a_reader_that_other_code_has_consumed() -> None:
+    reader = pyarrow.table({"id": [1, 1]}).to_reader()
+    reader.read_all()
+    with pytest.raises(ValueError, match="consumed"):
+        _count_written_rows(reader)
+
+
+def test_accepts_an_empty_table() -> None:
+    empty = pyarrow.table({"id": [1]}).slice(0, 0)
+    for table in [empty, empty.to_pandas(), polars.DataFrame(empty), duckdb.sql("FROM range(0)")]:
+        assert _count_written_rows(table) == 0

@@ -2,6 +2,7 @@
 
 import io
 import weakref
+from collections.abc import Sized
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,7 @@ _ROW_GROUP_BYTES = 64 << 20
 
 # A reader that an earlier call has consumed looks like one of an empty table.
 _consumed_readers: weakref.WeakSet[Any] = weakref.WeakSet()
-_source_readers: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
+_sources: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
 
 
 def open_reader(stream: Any) -> Any:
@@ -23,16 +24,17 @@ def open_reader(stream: Any) -> Any:
         reader = pyarrow.RecordBatchReader.from_stream(stream)
     except pyarrow.ArrowInvalid as error:
         raise TypeError(f"Expected a table, not {type(stream)}: {error}") from error
-    if isinstance(stream, pyarrow.RecordBatchReader):
-        _source_readers[reader] = _source_readers.get(stream, stream)
+    is_reader = isinstance(stream, pyarrow.RecordBatchReader)
+    _sources[reader] = _sources.get(stream, stream) if is_reader else stream
     return reader
 
 
-def write_stream(stream: Any, path: Path, *, allow_repr: bool) -> None:
-    """Writes an object that has ``__arrow_c_stream__``, one row group at a time."""
+def write_stream(stream: Any, path: Path, *, allow_repr: bool) -> int:
+    """Writes an object that has ``__arrow_c_stream__``, and returns its row count."""
     reader = open_reader(stream)
-    source = _source_readers.get(reader)
-    if source is not None and source in _consumed_readers:
+    source = _sources[reader]
+    is_reader = isinstance(source, pyarrow.RecordBatchReader)
+    if is_reader and source in _consumed_readers:
         raise ValueError(
             "An earlier call has consumed this RecordBatchReader; create it again,"
             " or pass the table of its read_all()"
@@ -41,21 +43,29 @@ def write_stream(stream: Any, path: Path, *, allow_repr: bool) -> None:
     for field in reader.schema:
         check_field(field)
     reader = convert_reader(reader, allow_repr)
+    row_count = 0
     with pyarrow.parquet.ParquetWriter(path, reader.schema) as writer:
         batches = []
         byte_count = 0
         for batch in reader:
-            if source is not None:
+            if is_reader:
                 _consumed_readers.add(source)
             for name, array in zip(batch.schema.names, batch.columns, strict=True):
                 _check_times(name, array)
             batches.append(batch)
+            row_count += batch.num_rows
             byte_count += batch.nbytes
             if byte_count >= _ROW_GROUP_BYTES:
                 writer.write_table(pyarrow.Table.from_batches(batches))
                 batches, byte_count = [], 0
         if batches:
             writer.write_table(pyarrow.Table.from_batches(batches))
+    if row_count == 0 and not isinstance(source, Sized):
+        raise ValueError(
+            "The Arrow stream has no rows, as when it has been consumed, or a later query of its"
+            " DuckDB connection has ended it; pass pyarrow.table() of a new stream"
+        )
+    return row_count
 
 
 def _check_times(name: str, array: Any) -> None:

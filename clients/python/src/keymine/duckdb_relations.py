@@ -26,6 +26,15 @@ def create_stream(relation: Any) -> Any:
     return relation.select("*").select(", ".join(expressions))
 
 
+def check_empty_result(relation: Any) -> None:
+    """Raises if ``relation`` may have no rows only because an Arrow reader in it was consumed."""
+    if "ARROW_SCAN" in relation.explain():
+        raise ValueError(
+            "The relation has no rows, and reads Arrow data, which has none once its reader has"
+            " been consumed; pass to_arrow_table() of a relation over new data"
+        )
+
+
 def _has_wide_integer(column_type: Any) -> bool:
     fields = _flatten_structs([("", column_type)])
     return any(field_type.id in _WIDE_INTEGER_TYPE_IDS for _, field_type in fields)

@@ -113,8 +113,11 @@ def _write_parquet(table: object, path: Path, allow_repr: bool) -> None:
         from keymine import arrow_tables
 
         if isinstance(table, DuckDbRelation):
-            table = duckdb_relations.create_stream(table)
-        arrow_tables.write_stream(table, path, allow_repr=allow_repr)
+            stream = duckdb_relations.create_stream(table)
+            if arrow_tables.write_stream(stream, path, allow_repr=allow_repr) == 0:
+                duckdb_relations.check_empty_result(table)
+        else:
+            arrow_tables.write_stream(table, path, allow_repr=allow_repr)
     else:
         raise TypeError(
             "Expected a pandas or Polars frame, an Arrow table, a path or a Snapshot,"
