@@ -81,7 +81,7 @@ record LogActions(KernelFileIo files) {
     // The second spelling is that of a version's checksum file.
     for (String name : List.of("metaData", "metadata")) {
       if (action.get(name) instanceof ObjectNode metadata && metadata.hasNonNull("schemaString")) {
-        metadata.put("schemaString", replaceVoid(metadata.get("schemaString").asText()));
+        metadata.put("schemaString", replaceSparkTypes(metadata.get("schemaString").asText()));
       }
     }
     return action;
@@ -113,22 +113,29 @@ record LogActions(KernelFileIo files) {
         + path;
   }
 
-  private static String replaceVoid(String schema) {
+  /** Spark writes the types {@code void} and {@code udt}, which Kernel does not parse. */
+  private static String replaceSparkTypes(String schema) {
     try {
       JsonNode tree = MAPPER.readTree(schema);
-      replaceVoid(tree);
+      replaceSparkTypes(tree);
       return tree.toString();
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static void replaceVoid(JsonNode node) {
+  private static void replaceSparkTypes(JsonNode node) {
     for (String key : List.of("type", "elementType", "keyType", "valueType")) {
+      // A user-defined type, such as a vector of Spark ML, is stored as its sqlType.
+      if (node instanceof ObjectNode parent
+          && parent.path(key).path("type").asText().equals("udt")
+          && parent.path(key).hasNonNull("sqlType")) {
+        parent.set(key, parent.path(key).get("sqlType"));
+      }
       if (node instanceof ObjectNode parent && parent.path(key).asText().equals("void")) {
         parent.put(key, "boolean").withObjectProperty("metadata").put(VOID_KEY, true);
       }
     }
-    node.forEach(LogActions::replaceVoid);
+    node.forEach(LogActions::replaceSparkTypes);
   }
 }

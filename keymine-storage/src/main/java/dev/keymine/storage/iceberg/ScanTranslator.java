@@ -72,7 +72,7 @@ final class ScanTranslator {
     tasks.forEach(this::checkSizes);
     collectRowCounts(tasks);
     return tasks.stream()
-        .map(this::describeFile)
+        .map(task -> describeFile(task, scan.schema()))
         .sorted(Comparator.comparing(ShardFile::getPath))
         .toList();
   }
@@ -149,7 +149,7 @@ final class ScanTranslator {
     for (int i = 0; i < fields.size(); i++) {
       PartitionField field = fields.get(i);
       Object value = task.partition().get(i, Object.class);
-      Type type = task.spec().partitionType().fields().get(i).type();
+      Type type = findPartitionType(task, schema, i);
       DataType dataType = getDataType(type);
       if (field.transform().isIdentity()) {
         if (name.equals(schema.findColumnName(field.sourceId()))) {
@@ -170,6 +170,17 @@ final class ScanTranslator {
     return null;
   }
 
+  /**
+   * The spec has the current schema, which may lack a source column of the scan's {@code schema}.
+   */
+  private static Type findPartitionType(FileScanTask task, Schema schema, int fieldIndex) {
+    PartitionField field = task.spec().fields().get(fieldIndex);
+    Type sourceType = schema.findType(field.sourceId());
+    return sourceType != null && task.spec().schema().findType(field.sourceId()) == null
+        ? field.transform().getResultType(sourceType)
+        : task.spec().partitionType().fields().get(fieldIndex).type();
+  }
+
   /** The source column of a partition field may have been dropped. */
   private static DataType getDataType(@Nullable Type type) {
     return Objects.requireNonNullElse(
@@ -181,13 +192,13 @@ final class ScanTranslator {
     return ((Transform<?, Object>) field.transform()).toHumanString(type, value);
   }
 
-  private ShardFile describeFile(FileScanTask task) {
+  private ShardFile describeFile(FileScanTask task, Schema schema) {
     // Imported files do not store their partition columns.
     List<ShardFile.Constant> constants = new ArrayList<>();
     List<PartitionField> fields = task.spec().fields();
     for (int i = 0; i < fields.size(); i++) {
       if (fields.get(i).transform().isIdentity()) {
-        Type type = task.spec().partitionType().fields().get(i).type();
+        Type type = findPartitionType(task, schema, i);
         constants.add(
             new ShardFile.Constant(
                 new StoredField(fields.get(i).sourceId(), List.of(), null).formatKey(),

@@ -2,6 +2,7 @@ package dev.keymine.storage.parquet;
 
 import dev.hardwood.internal.reader.ParquetMetadataReader;
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.schema.ColumnSchema;
@@ -85,12 +86,35 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
     private final List<Field> fields = new ArrayList<>();
 
     FieldCollector(FileMetaData metadata) throws IOException {
-      schema = FileSchema.fromSchemaElements(metadata.schema());
+      schema =
+          FileSchema.fromSchemaElements(
+              metadata.schema().stream().map(FieldCollector::removeVariantType).toList());
       elements = metadata.schema().listIterator(1);
       keyValues = metadata.keyValueMetadata();
       sparkSchema = SparkSchema.parseMetadata(keyValues);
       String arrowSchema = keyValues.get(ArrowField.METADATA_KEY);
       arrowFields = arrowSchema == null ? Map.of() : ArrowField.parseSchema(arrowSchema);
+    }
+
+    /** The library requires an order of a variant's fields that Spark 4.1 does not write. */
+    private static SchemaElement removeVariantType(SchemaElement element) {
+      return isVariant(element)
+          ? new SchemaElement(
+              element.name(),
+              element.type(),
+              element.typeLength(),
+              element.repetitionType(),
+              element.numChildren(),
+              element.convertedType(),
+              element.scale(),
+              element.precision(),
+              element.fieldId(),
+              /* logicalType= */ null)
+          : element;
+    }
+
+    private static boolean isVariant(SchemaElement element) {
+      return element.isGroup() && element.logicalType() instanceof LogicalType.VariantType;
     }
 
     List<Field> collectFields() {
@@ -102,13 +126,15 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
       for (SchemaNode node : parent.children()) {
         List<String> path = new ArrayList<>(parentPath);
         path.add(node.name());
-        Integer id = elements.next().fieldId();
+        SchemaElement element = elements.next();
+        Integer id = element.fieldId();
         boolean repeated = node.maxRepetitionLevel() > 0;
         if (!repeated && node instanceof SchemaNode.PrimitiveNode leaf) {
           fields.add(new Field(path, id, createLeaf(schema.getColumn(leaf.columnIndex()), path)));
         } else if (!repeated
             && node instanceof SchemaNode.GroupNode group
             && group.isStruct()
+            && !isVariant(element)
             && !sparkSchema.variantPaths().contains(path)) {
           collectChildren(group, path);
         } else {

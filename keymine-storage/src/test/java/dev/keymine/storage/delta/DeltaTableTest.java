@@ -94,6 +94,20 @@ class DeltaTableTest {
   }
 
   @Test
+  void readsAUserDefinedTypeAsItsSqlType() throws Exception {
+    String type =
+        "{'type':'udt','class':'org.example.PointUDT','pyClass':null,'sqlType':{'type':'struct','fields':[{'name':'x','type':'integer','nullable':true,'metadata':{}}]}}";
+    createTable(
+        "'minReaderVersion':1,'minWriterVersion':2",
+        formatFields("TYPE").replace("'TYPE'", type),
+        "",
+        "");
+    TestTables.writeParquet(directory.resolve("a"), "SELECT 1 id, {'x': 7} v", "");
+    addFile("a", "");
+    assertThat(readLines(null, null)).containsExactly("1,7");
+  }
+
+  @Test
   void readsInfinitePartitionValues() throws Exception {
     createTable("double", "'v'");
     addRow(1, "'v':'inf'");

@@ -16,7 +16,6 @@ import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TableSource;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -413,7 +412,6 @@ class IcebergTableTest extends IcebergFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "X100", message = "Text '18263' could not be parsed")
   void readsASnapshotWhoseDatePartitionColumnWasDroppedSince() throws Exception {
     table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
     table.updateSchema().addColumn("shipped", Types.DateType.get()).commit();

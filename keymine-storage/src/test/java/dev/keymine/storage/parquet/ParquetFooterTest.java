@@ -16,7 +16,6 @@ import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -149,7 +148,6 @@ class ParquetFooterTest {
 
   /** Spark 4.1.1 wrote the file without shredding, so {@code value} precedes {@code metadata}. */
   @Test
-  @ExpectedFailure(bug = "X99", message = "expected child 'metadata', found: value")
   void describesAFileWithAnAnnotatedVariantOfSpark() {
     assertThat(TestTables.inferSchema(FIXTURES.resolve("spark-variant.parquet")).columns())
         .extracting(TableColumn::name, column -> column.unsupportedReason() != null)
