@@ -10,3 +10,10 @@
 **Test.** `SetListTest.refusesMoreSetsThanAnArrayHolds` concatenates 65,537 references to one list, and `hasAFreeHashSlotForEveryMergedBlock` checks the table length. No test merges a block of that size.
 
 **Cost.** A single worker with a pool above 43 GB divides a result of over 500 million left-hand sides into more regions. This was not measured.
+
+## Chunks and dictionary partitions
+
+A dictionary partition grew by half, which overflowed an `int` from about 1.4 GB on and failed the job as `internal`. It now grows up to the largest array, and beyond that fails as `MEMORY_EXHAUSTED` with advice
+(`DictionaryTableTest`). No test fills a partition of that size.
+
+`RoundLimits` refuses a chunk of 32,768 rows or more (`LargeGroupTest.refusesAChunkThatOverflowsItsPositions`), and `RowSelection` checks that a row's index fits the 16 bits of a reference. No input reaches either limit, and the second check has no test.

@@ -20,6 +20,13 @@ public record RoundLimits(
   public static final RoundLimits DEFAULT =
       new RoundLimits(8192, 7, 4096, /* forcesScreens= */ false);
 
+  public RoundLimits {
+    // GroupSplitter has positions of 16 bits.
+    if (chunkRowCount > Short.MAX_VALUE) {
+      throw new IllegalArgumentException("chunkRowCount=" + chunkRowCount + " is not below 32,768");
+    }
+  }
+
   public RoundLimits(
       int chunkRowCount, int maxPairedGroupSize, int planCost, boolean forcesScreens) {
     this(chunkRowCount, maxPairedGroupSize, planCost, forcesScreens, 2);

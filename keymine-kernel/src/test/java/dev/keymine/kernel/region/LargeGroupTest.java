@@ -1,6 +1,7 @@
 package dev.keymine.kernel.region;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.ComputePool;
@@ -84,6 +85,12 @@ class LargeGroupTest {
         createStream(14, 2000, 4),
         List.of(),
         new RoundLimits(8192, 7, 1, /* forcesScreens= */ true, /* screenOverrunFactor= */ 0));
+  }
+
+  @Test
+  void refusesAChunkThatOverflowsItsPositions() {
+    assertThatThrownBy(() -> new RoundLimits(32_768, 7, 1, /* forcesScreens= */ false))
+        .hasMessageContaining("chunkRowCount=32768");
   }
 
   /** Returns rows of one route value, in which all columns have two bits or more. */

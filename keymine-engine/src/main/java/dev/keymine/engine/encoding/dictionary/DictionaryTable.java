@@ -1,5 +1,7 @@
 package dev.keymine.engine.encoding.dictionary;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.storage.spi.ColumnValues;
@@ -18,6 +20,9 @@ public final class DictionaryTable {
 
   /** An entry starts with its index and its length. */
   private static final int HEADER_BYTES = Long.BYTES;
+
+  /** The entries and their padding fit the largest array. */
+  private static final int MAX_ENTRY_BYTES = Integer.MAX_VALUE - 8 - Words.PADDING_BYTES;
 
   private static final int PREFETCH_COUNT = 128;
 
@@ -180,7 +185,7 @@ public final class DictionaryTable {
     int entry = entryBytes;
     long requiredBytes = (long) entry + HEADER_BYTES + length;
     if (requiredBytes > entries.length - Words.PADDING_BYTES) {
-      resizeEntries(requiredBytes + entry / 2);
+      resizeEntries(Math.max(requiredBytes, Math.min(requiredBytes + entry / 2, MAX_ENTRY_BYTES)));
     }
     Words.set(entries, entry, ((long) ++size << 32) | length);
     Words.copy(data, start, entries, entry + HEADER_BYTES, length);
@@ -194,7 +199,13 @@ public final class DictionaryTable {
   }
 
   private void resizeEntries(long bytes) {
-    int capacity = Math.toIntExact(bytes + Words.PADDING_BYTES);
+    if (bytes > MAX_ENTRY_BYTES) {
+      throw new KeymineException(
+          ErrorCode.MEMORY_EXHAUSTED,
+          "A dictionary partition needs %d bytes, above its limit of %d; add workers"
+              .formatted(bytes, MAX_ENTRY_BYTES));
+    }
+    int capacity = (int) bytes + Words.PADDING_BYTES;
     memory.accept(capacity - entries.length);
     entries = Arrays.copyOf(entries, capacity);
   }

@@ -6,6 +6,7 @@ import dev.keymine.kernel.record.CodeSource;
 import dev.keymine.kernel.record.ShuffleKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 
 /** The rows of one chunk that have passed the filters so far, with their keys. Reusable. */
@@ -61,7 +62,9 @@ public final class RowSelection implements CodeSource {
   public long[] readColumn(int columnIndex) {
     if (columnIndex == REFERENCE_COLUMN) {
       for (int i = 0; i < rowCount; i++) {
-        codes[i] = (long) chunkNumber << SlicePacker.ROW_INDEX_BITS | getRowIndex(i);
+        codes[i] =
+            (long) chunkNumber << SlicePacker.ROW_INDEX_BITS
+                | Objects.checkIndex(getRowIndex(i), 1 << SlicePacker.ROW_INDEX_BITS);
       }
     } else if (hasAllRows()) {
       chunk.shard().readCodes(chunk.chunkIndex(), columnIndex, codes);
