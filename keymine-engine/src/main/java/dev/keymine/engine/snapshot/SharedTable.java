@@ -81,8 +81,9 @@ public final class SharedTable implements Connector {
       patterns = List.of(resolveTable(liveWorkers, patterns.getFirst()));
     }
     if (!patterns.isEmpty() && FileReference.isS3Path(patterns.getFirst())) {
+      WorkerCalls readers = WorkerCalls.ofObjectStore(transport, liveWorkers.requireLiveIds());
       return new SharedTable(
-          liveWorkers, definition, planTable(liveWorkers, definition, patterns), List.of());
+          readers, definition, planTable(readers, definition, patterns), List.of());
     }
     if (patterns.size() != 1) {
       return null;

@@ -141,9 +141,13 @@ public final class SnapshotBuilder {
     Map<ShardFile, ScannedFile> scans = new HashMap<>();
     Map<Integer, String> holderIds =
         ShardAdoption.findHolders(calls.transport, calls.requireLiveIds(), schema, files);
-    while (!files.stream().allMatch(scans::containsKey)) {
+    for (int failedRoundCount = 0; !files.stream().allMatch(scans::containsKey); ) {
+      if (failedRoundCount == WorkerCalls.MAX_READ_ATTEMPT_COUNT) {
+        calls.checkNoReadFailure();
+      }
+      int readFailureCount = calls.countReadFailures();
       SplitAssigner assigner = new SplitAssigner();
-      holderIds.values().removeIf(id -> !calls.isLive(id));
+      holderIds.values().removeIf(id -> !calls.isReader(id));
       for (int i = 0; i < files.size(); i++) {
         ShardFile file = files.get(i);
         ScannedFile scanned = scans.get(file);
@@ -151,7 +155,7 @@ public final class SnapshotBuilder {
         assigner.addFile(
             file.countBytes(file.file().sizeBytes()), Stream.ofNullable(holderId).toList());
       }
-      Iterator<String> readerIds = assigner.assignSplits(calls.requireLiveIds()).iterator();
+      Iterator<String> readerIds = assigner.assignSplits(calls.requireReaderIds()).iterator();
       Map<String, List<ShardFile>> filesByWorker = new TreeMap<>();
       files.forEach(file ->
           filesByWorker.computeIfAbsent(readerIds.next(), _ -> new ArrayList<>()).add(file));
@@ -159,7 +163,9 @@ public final class SnapshotBuilder {
         pending.removeIf(scans::containsKey);
         pending.sort(Comparator.comparingLong(file -> -file.countBytes(file.file().sizeBytes())));
       }
-      scanFiles(filesByWorker, schema).forEach(scanned -> scans.put(scanned.file(), scanned));
+      scanFiles(filesByWorker, schema, calls::tryRead)
+          .forEach(scanned -> scans.put(scanned.file(), scanned));
+      failedRoundCount += calls.countReadFailures() > readFailureCount ? 1 : 0;
     }
     List<ScannedFile> ordered = files.stream().map(scans::get).toList();
     CharacterSetAgreement.checkAgreement(ordered);
@@ -168,11 +174,18 @@ public final class SnapshotBuilder {
 
   /** Returns the scans in order, without those that the tolerated loss of a worker prevents. */
   List<ScannedFile> scanFiles(Map<String, List<ShardFile>> filesByWorker, TableSchema schema) {
+    return scanFiles(filesByWorker, schema, calls::tryCall);
+  }
+
+  private List<ScannedFile> scanFiles(
+      Map<String, List<ShardFile>> filesByWorker,
+      TableSchema schema,
+      BiFunction<String, ScanShard, ScanShard.@Nullable Result> tryScan) {
     return WorkerCalls.mapWorkerFiles(
             filesByWorker,
             MAX_CONCURRENT_SCANS_PER_WORKER,
             (workerId, file) ->
-                Optional.ofNullable(calls.tryCall(workerId, new ScanShard(tag, file, schema)))
+                Optional.ofNullable(tryScan.apply(workerId, new ScanShard(tag, file, schema)))
                     .map(scan -> new ScannedFile(workerId, file, scan)))
         .flatMap(Optional::stream)
         .toList();

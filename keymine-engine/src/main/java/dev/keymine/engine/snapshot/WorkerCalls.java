@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -29,13 +30,28 @@ import org.jspecify.annotations.Nullable;
 final class WorkerCalls {
   private static final int MAX_CONCURRENT_WORKER_COUNT = 1024;
 
+  /** An object that this many workers in turn cannot read is taken to be unreadable. */
+  static final int MAX_READ_ATTEMPT_COUNT = 3;
+
   final Transport transport;
   private final WorkerRegistry workers;
   private final int workerCount;
   private final boolean toleratesLoss;
 
+  /** False if each worker has its own copy of the files, whose differences must be refused. */
+  private final boolean readsObjects;
+
+  /** By worker id, its first failure to read an object. It is sent no other. */
+  private final Map<String, KeymineException> readFailures = new ConcurrentSkipListMap<>();
+
   /** {@code toleratesLoss} if the caller can tell whether the other workers have all shards. */
   WorkerCalls(Transport transport, List<String> workerIds, boolean toleratesLoss) {
+    this(transport, workerIds, toleratesLoss, /* readsObjects= */ false);
+  }
+
+  private WorkerCalls(
+      Transport transport, List<String> workerIds, boolean toleratesLoss, boolean readsObjects) {
+    this.readsObjects = readsObjects;
     this.transport = transport;
     workers = WorkerRegistry.ofIds(workerIds);
     workerCount = workerIds.size();
@@ -46,6 +62,12 @@ final class WorkerCalls {
   WorkerCalls(Transport transport, List<String> workerIds, SnapshotDefinition definition) {
     this(
         transport, workerIds, definition.shards().isEmpty() && definition.expectedShardCount() > 0);
+  }
+
+  /** For a table in S3, which a worker may fail to reach while the others read it. */
+  static WorkerCalls ofObjectStore(Transport transport, List<String> workerIds) {
+    return new WorkerCalls(
+        transport, workerIds, /* toleratesLoss= */ true, /* readsObjects= */ true);
   }
 
   /** Returns the workers that have answered every request so far. */
@@ -135,14 +157,69 @@ final class WorkerCalls {
     return workerIds;
   }
 
-  /** Sends {@code request} to the live worker with the index {@code spread}, modulo their count. */
-  <R> R callAny(int spread, Request<R> request) {
-    R reply = null;
-    while (reply == null) {
-      List<String> workerIds = requireLiveIds();
-      reply = tryCall(workerIds.get(Math.floorMod(spread, workerIds.size())), request);
+  /**
+   * Returns the live workers that have not failed to read an object, or throws if there are none.
+   */
+  List<String> requireReaderIds() {
+    List<String> workerIds =
+        requireLiveIds().stream().filter(id -> !readFailures.containsKey(id)).toList();
+    if (workerIds.isEmpty()) {
+      checkNoReadFailure();
     }
-    return reply;
+    return workerIds;
+  }
+
+  boolean isReader(String workerId) {
+    return isLive(workerId) && !readFailures.containsKey(workerId);
+  }
+
+  int countReadFailures() {
+    return readFailures.size();
+  }
+
+  /** Throws {@code INVALID_INPUT} if a worker could not read an object. */
+  void checkNoReadFailure() {
+    if (!readFailures.isEmpty()) {
+      KeymineException failure = readFailures.values().iterator().next();
+      throw new KeymineException(
+          ErrorCode.INVALID_INPUT, String.valueOf(failure.getMessage()), failure);
+    }
+  }
+
+  /**
+   * Like {@link #tryCall} for a request that reads shared files, but also returns null if this
+   * worker cannot read objects, since another may.
+   */
+  <R> @Nullable R tryRead(String workerId, Request<R> request) {
+    if (!readsObjects) {
+      return tryCall(workerId, request);
+    }
+    try {
+      return isReader(workerId)
+          ? tryCalls(() -> call(workerId, request, ErrorCode.SHARD_UNAVAILABLE))
+          : null;
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+        throw e;
+      }
+      readFailures.putIfAbsent(workerId, e);
+      return null;
+    }
+  }
+
+  /** Sends {@code request} to the reader with the index {@code spread}, modulo their count. */
+  <R> R callAny(int spread, Request<R> request) {
+    for (int failureCount = 0; ; ) {
+      List<String> workerIds = requireReaderIds();
+      String workerId = workerIds.get(Math.floorMod(spread, workerIds.size()));
+      R reply = tryRead(workerId, request);
+      if (reply != null) {
+        return reply;
+      }
+      if (isLive(workerId) && ++failureCount == MAX_READ_ATTEMPT_COUNT) {
+        checkNoReadFailure();
+      }
+    }
   }
 
   /** Gives each worker a run of shared {@code files}, and returns the replies in their order. */

@@ -17,7 +17,6 @@ import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -234,7 +233,6 @@ class SharedTableTest {
 
   /** The router of {@code w1} stands in for a worker whose connections to S3 are reset. */
   @Test
-  @ExpectedFailure(bug = "X102", message = "w1: Cannot read s3://lake/t/0.csv")
   void readsASharedFileOnAnotherWorkerIfOneCannotReachItsStore() throws IOException {
     Files.writeString(directory.resolve("w0/0.csv"), "id\n1\n");
     RequestRouter router = new RequestRouter();
@@ -246,11 +244,15 @@ class SharedTableTest {
         });
     transport.removeNode("w1");
     transport.addNode("w1", router);
-    WorkerCalls calls = new WorkerCalls(transport, WORKER_IDS, /* toleratesLoss= */ true);
+    WorkerCalls calls = WorkerCalls.ofObjectStore(transport, WORKER_IDS);
     ComputeChecksum request = new ComputeChecksum("0.csv");
     ComputeChecksum.Result expected = calls.callAny(0, request);
 
     assertThat(calls.callAny(1, request)).isEqualTo(expected);
+    assertThatThrownBy(() -> calls.callAny(0, new ComputeChecksum("absent.csv")))
+        .isInstanceOfSatisfying(
+            KeymineException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_INPUT));
   }
 
   private void copyTable(String table, String... workerIds) throws IOException {

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +15,7 @@ import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
@@ -32,6 +34,12 @@ final class S3Clients {
   /** With the delays below, a request outlasts throttling or a restart for about 25 s. */
   private static final int MAX_ATTEMPT_COUNT = 12;
 
+  /**
+   * Bounds all attempts together, of which each may wait 30 s for a silent server. It does not
+   * cover the body of an object.
+   */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(45);
+
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(5);
   static final BackoffStrategy BACKOFF =
@@ -43,6 +51,9 @@ final class S3Clients {
   /** By endpoint; the empty string is the default. */
   private static final Map<String, S3Client> CLIENTS = new ConcurrentHashMap<>();
 
+  /** By endpoint and bucket. */
+  private static final Map<List<String>, BucketHealth> HEALTH_BY_BUCKET = new ConcurrentHashMap<>();
+
   private S3Clients() {}
 
   /**
@@ -51,14 +62,28 @@ final class S3Clients {
    * @param path names the object in the {@code SHARD_UNAVAILABLE} that any failure becomes
    */
   static <T> T call(@Nullable String endpoint, String path, Function<S3Client, T> request) {
-    try {
-      return request.apply(
-          CLIENTS.computeIfAbsent(
-              Objects.requireNonNullElse(endpoint, ""), S3Clients::createClient));
-    } catch (SdkException | UncheckedIOException e) {
-      // Without the cause: the body of a response can quote the access key and the session token.
-      throw InputErrors.createUnavailable(path, new IOException(describeFailure(e)));
+    String clientKey = Objects.requireNonNullElse(endpoint, "");
+    BucketHealth health =
+        HEALTH_BY_BUCKET.computeIfAbsent(
+            List.of(clientKey, S3Path.parse(path).bucket()),
+            _ -> new BucketHealth(System::nanoTime));
+    String cause = health.findOutageCause();
+    if (cause == null) {
+      long startNanos = System.nanoTime();
+      try {
+        T response = request.apply(CLIENTS.computeIfAbsent(clientKey, S3Clients::createClient));
+        health.recordSuccess();
+        return response;
+      } catch (SdkException | UncheckedIOException e) {
+        // Without the exception: the body of a response can quote the access key and the session
+        // token.
+        cause = describeFailure(e);
+        if (!(e instanceof AbortedException)) {
+          health.recordFailure(startNanos, cause);
+        }
+      }
     }
+    throw InputErrors.createUnavailable(path, new IOException(cause));
   }
 
   private static String describeFailure(RuntimeException failure) {
@@ -81,6 +106,7 @@ final class S3Clients {
             .httpClient(new StatusLineCheckingClient(UrlConnectionHttpClient.create()))
             .overrideConfiguration(configuration ->
                 configuration
+                    .apiCallTimeout(REQUEST_TIMEOUT)
                     .addExecutionInterceptor(new ResponseBuffering())
                     .retryStrategy(
                         AwsRetryStrategy.standardRetryStrategy().toBuilder()

@@ -2,7 +2,6 @@ package dev.keymine.storage.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.core.client.config.ClientOverrideConfiguration;
@@ -11,9 +10,8 @@ class S3ClientsTest {
   /** The default of the SDK's HTTP client, which ends an attempt that has no timeout of its own. */
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Reads the client's configuration, since a request to a silent server takes six minutes. */
+  /** Reads the client's configuration, since a request to a silent server takes 45 s. */
   @Test
-  @ExpectedFailure(bug = "H73", message = "the time until a request to a silent server fails")
   void boundsTheTimeOfAllAttempts() {
     ClientOverrideConfiguration configuration =
         S3Clients.call(
