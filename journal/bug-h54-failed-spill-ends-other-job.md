@@ -9,8 +9,21 @@
 **The same mistake elsewhere.** These were read, and pass no foreign failure on: the evictors of `CacheDirectory` only log a failed deletion; `BackgroundWriter` and `FileDownloader` complete their futures normally, and the waiter repeats the work;
 `SharedRuns` shares only the failures of one snapshot, and turns a cancellation into `UNAVAILABLE`; `StagingArea` shares only finished scans.
 
-**Not changed.** A job that must itself write to the cache still finds it full while such a scan runs.
-
 **Test.** `FailedSpillTest`.
 
 **Cost.** None.
+
+## A cache that another user's scan has filled
+
+Ten users ran mixed work on workers with a cache of 100 MiB. A small snapshot was refused as `disk_full` while two far larger ones were scanned: the error went to whoever wrote next.
+
+The scans of a new snapshot are now the last tier of eviction (`SnapshotScans`). When a write of codes or a spill finds nothing else, the snapshot whose scans use the most of the cache is refused, which may be the writer's own.
+The output of a stage evicts no scan, since its job can go on in smaller waves.
+
+A first version also let the spill of a block evict a scan, although that block can stay in memory. A snapshot that barely fits was then refused in 23 of 31 requests, against 13 of 51 before, so such spills evict none.
+
+**Rejected.** A reserve of the cache for jobs would refuse tables that fit today, and would not separate two snapshots. Retrying a refused write would let the oversized scan fill the cache again.
+
+**Test.** `SnapshotScansTest`.
+
+**Cost.** A job that does not fit the cache even alone can now take a concurrent `snapshot create` with it.

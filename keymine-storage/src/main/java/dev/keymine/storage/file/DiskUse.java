@@ -9,7 +9,7 @@ public enum DiskUse {
   OPTIONAL_DATA(Tier.IDLE_CACHE),
 
   /** Staged and encoded shards. */
-  CODES(Tier.SOLE_OUTPUTS),
+  CODES(Tier.SNAPSHOT_SCANS),
 
   /**
    * Copies of codes, and saved dictionaries. A failed copy is repeated, so a copy and an output
@@ -18,7 +18,7 @@ public enum DiskUse {
   OPTIONAL_CODES(Tier.IDLE_CACHE),
 
   /** Records that do not fit the memory, and that cannot be evicted while their step runs. */
-  SPILL(Tier.SOLE_OUTPUTS),
+  SPILL(Tier.SNAPSHOT_SCANS),
 
   /** The output of a stage. Its driver opens fewer stages if it does not fit. */
   OUTPUT(Tier.IDLE_CACHE),
@@ -34,7 +34,10 @@ public enum DiskUse {
 
     /** Copies of codes that no running job reads, and no held job needs. */
     COPIES,
-    SOLE_OUTPUTS
+    SOLE_OUTPUTS,
+
+    /** The scans for a new snapshot, whose creation then fails. */
+    SNAPSHOT_SCANS
   }
 
   final Tier lastTier;

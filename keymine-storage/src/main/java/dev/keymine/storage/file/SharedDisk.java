@@ -89,12 +89,17 @@ public final class SharedDisk {
    * Takes {@code bytes} of the budget, if {@code use} is within it, or throws {@code DISK_FULL}.
    */
   public void reserveBytes(DiskUse use, long bytes) {
+    reserveBytes(use, bytes, use.lastTier);
+  }
+
+  /** As the other overload, but evicts no further than {@code lastTier}. */
+  public void reserveBytes(DiskUse use, long bytes, Tier lastTier) {
     if (!use.isInBudget()) {
       return;
     }
     while (usedBytes.getAndUpdate(used -> bytes <= capacityBytes - used ? used + bytes : used)
         > capacityBytes - bytes) {
-      evictForBudget(use, bytes, () -> usedBytes.get() <= capacityBytes - bytes);
+      evictForBudget(lastTier, bytes, () -> usedBytes.get() <= capacityBytes - bytes);
     }
     bytesByUse.merge(use, bytes, Long::sum);
   }
@@ -118,13 +123,13 @@ public final class SharedDisk {
   public void freeBudget(long bytes) {
     BooleanSupplier fits = () -> countCodeBytes() <= capacityBytes - bytes;
     while (!fits.getAsBoolean()) {
-      evictForBudget(DiskUse.OPTIONAL_CODES, bytes, fits);
+      evictForBudget(Tier.IDLE_CACHE, bytes, fits);
     }
   }
 
-  private void evictForBudget(DiskUse use, long bytes, BooleanSupplier fits) {
+  private void evictForBudget(Tier lastTier, long bytes, BooleanSupplier fits) {
     synchronized (evictionLock) {
-      if (!fits.getAsBoolean() && !evictOne(listTiers(use)) && !fits.getAsBoolean()) {
+      if (!fits.getAsBoolean() && !evictOne(listTiers(lastTier)) && !fits.getAsBoolean()) {
         throw new KeymineException(
             ErrorCode.DISK_FULL,
             "Cannot write %d bytes to %s: the cache uses %d of %d bytes"
@@ -172,7 +177,8 @@ public final class SharedDisk {
           throw e;
         }
         // Another thread may have evicted enough since the first failure.
-        if (!evictForFullDisk(byteCount, this::findUnusedBytes, listTiers(use)) && attempt > 0) {
+        if (!evictForFullDisk(byteCount, this::findUnusedBytes, listTiers(use.lastTier))
+            && attempt > 0) {
           if (use != DiskUse.OPTIONAL_DATA && !lacksSpace(e, byteCount)) {
             health.recordWriteError();
           }
@@ -277,8 +283,8 @@ public final class SharedDisk {
     return false;
   }
 
-  private static Set<Tier> listTiers(DiskUse use) {
-    return EnumSet.range(Tier.IDLE_CACHE, use.lastTier);
+  private static Set<Tier> listTiers(Tier lastTier) {
+    return EnumSet.range(Tier.IDLE_CACHE, lastTier);
   }
 
   private long countCodeBytes() {

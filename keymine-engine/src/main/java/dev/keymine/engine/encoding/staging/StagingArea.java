@@ -42,6 +42,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,7 @@ public final class StagingArea implements AutoCloseable {
   private final BufferLimiter largeTasks;
   private final AtomicInteger activeScanCount = new AtomicInteger();
   private final ScanLimiter scanLimiter = new ScanLimiter();
+  private final SnapshotScans snapshotScans;
   private final TableMemory tableMemory;
   private final ColumnBudget columnBudget;
 
@@ -141,6 +143,7 @@ public final class StagingArea implements AutoCloseable {
     this.context = context;
     this.blockCache = blockCache;
     this.readerFactory = readerFactory;
+    snapshotScans = new SnapshotScans(context.disk());
     tableMemory = new TableMemory(context.memory(), new AtomicLong());
     columnBudget = new ColumnBudget(context.memory());
     splitScheduler = new SplitScheduler(context.memory(), context.config().threadCount());
@@ -157,13 +160,12 @@ public final class StagingArea implements AutoCloseable {
   public ScanShard.Result scanShard(ScanShard request) {
     int[] columnIndexes = IntStream.range(0, request.schema().columns().size()).toArray();
     displaceBlocks();
+    JobTag tag = request.tag();
+    Storage storage = context.getStorage().withScope(request.scope());
     Entry entry =
-        stageFile(
-            request.tag(),
-            context.getStorage().withScope(request.scope()),
-            request.file(),
-            request.schema(),
-            columnIndexes);
+        scanLimiter.runScan(
+            tag,
+            () -> scanFile(tag, storage, request.file(), request.schema(), columnIndexes, true));
     // The first job parses the file again if the pinned shards leave no room for it.
     unpin(entry, /* obsolete= */ !evictForColumnBudget() || !evictForHeapLimit());
     return entry.shard.file();
@@ -245,7 +247,13 @@ public final class StagingArea implements AutoCloseable {
     enforceHeapLimit(estimateRunBytes);
     Entry entry;
     try {
-      entry = stageFile(request.tag(), context.getStorage(), file, schema, request.columnIndexes());
+      JobTag tag = request.tag();
+      entry =
+          scanLimiter.runScan(
+              tag,
+              () ->
+                  scanFile(
+                      tag, context.getStorage(), file, schema, request.columnIndexes(), false));
     } catch (KeymineException e) {
       if (e.getCode() == ErrorCode.INVALID_INPUT) {
         ShardChecksums.checkNotOutdated(context.getStorage(), file, schema, shard.checksum());
@@ -519,13 +527,13 @@ public final class StagingArea implements AutoCloseable {
     return !released.isEmpty();
   }
 
-  private Entry stageFile(
-      JobTag tag, Storage storage, ShardFile file, TableSchema schema, int[] columnIndexes) {
-    return scanLimiter.runScan(tag, () -> scanFile(tag, storage, file, schema, columnIndexes));
-  }
-
   private Entry scanFile(
-      JobTag tag, Storage storage, ShardFile file, TableSchema schema, int[] columnIndexes) {
+      JobTag tag,
+      Storage storage,
+      ShardFile file,
+      TableSchema schema,
+      int[] columnIndexes,
+      boolean isNewSnapshot) {
     Compute compute = context.getCompute(tag);
     long tableBudgetBytes = MemoryBudget.of(context.memory()).getBytes(Use.STAGING_TABLES);
     BlockStore store = blockCache.createScratchStore();
@@ -545,7 +553,10 @@ public final class StagingArea implements AutoCloseable {
               tableAccount,
               tableBudgetBytes,
               () -> tableMemory.reservedBytes().get() > tableBudgetBytes);
-      StagedShard shard = stager.stageShard(reader, compute, tag.getAccountName(), splitScheduler);
+      Supplier<StagedShard> scan =
+          () -> stager.stageShard(reader, compute, tag.getAccountName(), splitScheduler);
+      StagedShard shard =
+          isNewSnapshot ? snapshotScans.runScan(tag, store.getFile(), scan) : scan.get();
       entry = new Entry(file, internSchema(schema), shard);
     } catch (RuntimeException | Error e) {
       store.delete();

@@ -285,7 +285,12 @@ public final class BlockStore {
       if (isDeferred()) {
         writeBatch(blocks);
       } else {
-        blocks.forEach(block -> write(block, Objects.requireNonNull(block.data)));
+        for (Block block : blocks) {
+          if (block.position == NOT_WRITTEN) {
+            file.reserveSpillSpace(block.length);
+            write(block, Objects.requireNonNull(block.data));
+          }
+        }
       }
     } catch (KeymineException e) {
       synchronized (this) {

@@ -115,6 +115,16 @@ public final class CacheFile {
   void reserveSpace(long bytes) {
     // Outside the lock, because it may delete other files.
     directory.disk.reserveBytes(use, bytes);
+    addReservation(bytes);
+  }
+
+  /** As {@link #reserveSpace}, for blocks that can stay in memory, so it evicts no scan. */
+  void reserveSpillSpace(long bytes) {
+    directory.disk.reserveBytes(use, bytes, DiskUse.Tier.SOLE_OUTPUTS);
+    addReservation(bytes);
+  }
+
+  private void addReservation(long bytes) {
     synchronized (this) {
       if (closed) {
         directory.disk.releaseBytes(use, bytes);
@@ -465,7 +475,7 @@ public final class CacheFile {
     idleReaders.clear();
   }
 
-  synchronized void delete() {
+  public synchronized void delete() {
     if (closed) {
       return;
     }
