@@ -188,6 +188,7 @@ public record ScopeOperators(WorkerContext context, EncodingOperators encodings)
             context.getStorage(),
             context.getCompute(tag),
             shard.rowCount(),
+            /* admitLargeRows= */ () -> {},
             (batch, firstRowIndex, _) ->
                 evaluators.forEach(evaluator -> evaluator.accept(batch, firstRowIndex)));
     return masks;

@@ -5,13 +5,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a {@link ReadRow}, of which it drops the last ones whenever their values exceed its
- * {@code maxBytes}. The first row is never dropped. Thread-safe.
+ * {@code maxBytes} and {@code maxSpoolBytes}. The first row is never dropped. Thread-safe.
  */
 final class RowBudget {
   private final long maxBytes;
+
+  @GuardedBy("this")
+  private final RowSpool spool;
 
   @GuardedBy("this")
   private final NavigableMap<Integer, ReadRow.Block> blocksByFirstIndex = new TreeMap<>();
@@ -25,9 +29,10 @@ final class RowBudget {
   @GuardedBy("this")
   private long totalBytes;
 
-  RowBudget(int rowCount, long maxBytes) {
-    this.maxBytes = maxBytes;
-    this.rowCount = rowCount;
+  RowBudget(ReadRow request, RowSpool spool) {
+    maxBytes = Math.addExact(request.maxBytes(), request.maxSpoolBytes());
+    this.spool = spool;
+    rowCount = request.rowIndexes().length;
     rowBytes = new int[rowCount];
   }
 
@@ -62,15 +67,27 @@ final class RowBudget {
     return Arrays.copyOfRange(rowBytes, firstIndex, index);
   }
 
-  /** Stores the rows from {@code firstIndex} on, unless all were dropped. */
+  /**
+   * Stores the rows from {@code firstIndex} on, unless all were dropped. With a spool, blocks must
+   * arrive in order, as those of a CSV file do.
+   */
   synchronized void addBlock(int firstIndex, ReadRow.Block block) {
-    if (firstIndex < rowCount) {
+    if (firstIndex >= rowCount) {
+      return;
+    }
+    if (!spool.exceedsReply(block)) {
       blocksByFirstIndex.put(firstIndex, block);
+    } else if (!spool.tryAddBlock(block)) {
+      rowCount = firstIndex;
     }
   }
 
   synchronized int getRowCount() {
     return rowCount;
+  }
+
+  synchronized ReadRow.@Nullable Spool publishSpool() {
+    return spool.publishRows();
   }
 
   synchronized List<ReadRow.Block> listBlocks() {

@@ -53,7 +53,7 @@ final class RowLookup {
   /** By schema index, the {@link StoredForm}s of the values. */
   private final AtomicIntegerArray valueForms;
 
-  RowLookup(ReadRow request, Storage storage) {
+  RowLookup(ReadRow request, Storage storage, RowSpool spool) {
     this.request = request;
     this.storage = storage;
     columns = new ArrayList<>(request.schema().columns());
@@ -67,17 +67,20 @@ final class RowLookup {
     hasMalformedText = new boolean[columns.size()];
     fileRowIndexes = new long[request.rowIndexes().length];
     valueForms = new AtomicIntegerArray(columns.size());
-    rows = new RowBudget(request.rowIndexes().length, request.maxBytes());
+    rows = new RowBudget(request, spool);
   }
 
-  ReadRow.Result readRows(Compute compute) {
+  ReadRow.Result readRows(Compute compute, Runnable admitLargeRows) {
     List<TableColumn> readColumns =
         columns.stream().map(column -> column.withType(column.type().withSignedZero())).toList();
     long endRowIndex = request.rowIndexes()[request.rowIndexes().length - 1] + 1;
     new ShardPass(request.file(), request.schema().withColumns(readColumns), request.checksum())
-        .readBatches(storage, compute, endRowIndex, this::copyRows);
+        .readBatches(storage, compute, endRowIndex, admitLargeRows, this::copyRows);
     return new ReadRow.Result(
-        rows.listBlocks(), Arrays.copyOf(fileRowIndexes, rows.getRowCount()), listTraits());
+        rows.listBlocks(),
+        Arrays.copyOf(fileRowIndexes, rows.getRowCount()),
+        listTraits(),
+        rows.publishSpool());
   }
 
   private List<ViolationFile.Traits> listTraits() {

@@ -44,13 +44,19 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
    * Passes the batches that start before {@code endRowIndex} to {@code consumer}, concurrently,
    * each with the index of its first row.
    *
+   * @param admitLargeRows see {@link SplitSizing}
    * @throws KeymineException {@code SHARD_UNAVAILABLE} if the file has changed
    */
   public void readBatches(
-      Storage storage, Compute compute, long endRowIndex, BatchConsumer consumer) {
+      Storage storage,
+      Compute compute,
+      long endRowIndex,
+      Runnable admitLargeRows,
+      BatchConsumer consumer) {
     long rowCount = 0;
     long skippedRowCount = 0;
-    SplitSizing sizing = new SplitSizing(compute.getThreadCount(), MAX_SPLIT_BYTES);
+    SplitSizing sizing =
+        new SplitSizing(compute.getThreadCount(), MAX_SPLIT_BYTES, 0, admitLargeRows);
     try (ShardReader reader = openReader(storage, sizing);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Deque<Future<?>> tasks = new ArrayDeque<>();

@@ -3,6 +3,8 @@ package dev.keymine.engine.snapshot;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.MemoryBudget;
+import dev.keymine.engine.encoding.staging.LargeRowLimiter;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.NamedFiles;
@@ -31,9 +33,11 @@ public final class SnapshotOperators {
   private static final int COUNTED_SPLIT_CONCURRENCY = 2;
 
   private final WorkerContext context;
+  private final LargeRowLimiter largeRows;
 
   public SnapshotOperators(WorkerContext context) {
     this.context = context;
+    largeRows = new LargeRowLimiter(MemoryBudget.of(context.memory()));
   }
 
   public void registerHandlers(RequestRouter router) {
@@ -58,6 +62,7 @@ public final class SnapshotOperators {
     router.registerAction(VerifyRanges.class, request -> request.verifyFiles(context.getStorage()));
     router.register(InferSchema.class, this::inferSchema);
     router.register(ReadRow.class, this::readRow);
+    router.register(ReadSpooledRows.class, request -> RowSpool.readRows(context.jobs(), request));
     router.register(CountSkippedRows.class, this::countSkippedRows);
   }
 
@@ -143,6 +148,12 @@ public final class SnapshotOperators {
   }
 
   private ReadRow.Result readRow(ReadRow request) {
-    return new RowLookup(request, context.getStorage()).readRows(context.getCompute(request.tag()));
+    try (RowSpool spool = new RowSpool(context, request);
+        LargeRowLimiter.FilePermit permit = largeRows.createPermit()) {
+      ReadRow.Result result =
+          new RowLookup(request, context.getStorage(), spool)
+              .readRows(context.getCompute(request.tag()), permit::acquireOnce);
+      return request.maxTextLength() > 0 ? RowText.formatRows(request, result) : result;
+    }
   }
 }

@@ -10,28 +10,28 @@ import java.util.concurrent.Semaphore;
  * Bounds the open files of a worker that have a large row; see {@link SplitSizing#admitLargeRows}.
  * Their readers hold such a row before its split is admitted. Thread-safe.
  */
-final class LargeRowLimiter {
+public final class LargeRowLimiter {
   /** The longest CSV row, and the buffer that it has outgrown or the text that follows it. */
   private static final long BYTES_PER_FILE = 32 << 20;
 
   private final Semaphore filePermits;
 
-  LargeRowLimiter(MemoryBudget budget) {
+  public LargeRowLimiter(MemoryBudget budget) {
     filePermits =
         new Semaphore(
             Math.clamp(budget.getBytes(Use.LARGE_ROWS) / BYTES_PER_FILE, 1, Integer.MAX_VALUE),
             true);
   }
 
-  FilePermit createPermit() {
+  public FilePermit createPermit() {
     return new FilePermit();
   }
 
   /** The permit of one open file, whose calls are serialized. */
-  final class FilePermit implements AutoCloseable {
+  public final class FilePermit implements AutoCloseable {
     private volatile boolean isHeld;
 
-    void acquireOnce() {
+    public void acquireOnce() {
       if (!isHeld) {
         Futures.acquirePermits(filePermits, 1);
         isHeld = true;

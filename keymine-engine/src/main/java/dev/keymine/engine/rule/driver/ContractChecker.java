@@ -80,9 +80,10 @@ final class ContractChecker {
                   ? List.of()
                   : findWitness(items.get(i), tally.groups().getFirst())));
     }
+    List<FindRows.RowId> witnesses =
+        findings.stream().flatMap(finding -> finding.witness.stream()).toList();
     Map<FindRows.RowId, Explanation.Row> rows =
-        new RowReader(session)
-            .describeRows(findings.stream().flatMap(finding -> finding.witness.stream()).toList());
+        new WitnessReader(session, witnesses.size()).describeRows(witnesses);
     List<RuleReport.RuleCheck> checks =
         findings.stream().map(finding -> describeFinding(finding, rows)).toList();
     int notNullCount = plan.notNullRules.size();

@@ -156,12 +156,12 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
       @Override
       public byte[] next() {
         RunReader reader = Objects.requireNonNull(first);
-        byte[] record = reader.record;
+        byte[] record = reader.getRecord();
         if (--reader.remainingCount == 0) {
           first = readers.poll();
           return record;
         }
-        reader.record = reader.readRecord();
+        reader.readRecord();
         if (!readers.isEmpty() && readers.element().compareTo(reader) < 0) {
           first = readers.remove();
           readers.add(reader);
@@ -179,7 +179,12 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
     private int position;
     private long bufferOffset;
     private int remainingCount;
-    private byte[] record;
+
+    /** The current record, or only its start if it exceeds the buffer, since each run has one. */
+    private byte[] head = {};
+
+    /** The size of a record that exceeds the buffer, or 0. It ends at {@link #bufferOffset}. */
+    private int longRecordBytes;
 
     RunReader(ScratchFile file, Run run, int bufferBytes) {
       this.file = file;
@@ -187,19 +192,38 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
       bufferOffset = run.startOffset;
       endOffset = run.endOffset;
       remainingCount = run.recordCount;
-      record = readRecord();
+      readRecord();
     }
 
     @Override
     public int compareTo(RunReader other) {
-      return Arrays.compareUnsigned(record, other.record);
+      if (longRecordBytes + other.longRecordBytes > 0) {
+        int length = Math.min(head.length, other.head.length);
+        if (Arrays.equals(head, 0, length, other.head, 0, length)) {
+          return Arrays.compareUnsigned(getRecord(), other.getRecord());
+        }
+      }
+      return Arrays.compareUnsigned(head, other.head);
     }
 
-    private byte[] readRecord() {
+    byte[] getRecord() {
+      return longRecordBytes == 0
+          ? head
+          : file.readBytes(bufferOffset - longRecordBytes, longRecordBytes);
+    }
+
+    void readRecord() {
       int lengthStart = consumeBytes(Integer.BYTES);
       int length = BigEndian.getInt(buffer, lengthStart);
-      int start = consumeBytes(length);
-      return Arrays.copyOfRange(buffer, start, start + length);
+      longRecordBytes = length > bufferBytes ? length : 0;
+      int headBytes = Math.min(length, bufferBytes);
+      int start = consumeBytes(headBytes);
+      head = Arrays.copyOfRange(buffer, start, start + headBytes);
+      if (longRecordBytes > 0) {
+        bufferOffset += start + length;
+        position = 0;
+        buffer = new byte[0];
+      }
     }
 
     /** Returns where the next {@code sizeBytes} start in {@link #buffer}, which it may replace. */

@@ -28,13 +28,14 @@ record ForeignKeyChecker(ClusterSession session, TableJoiner joiner) {
     List<RuleReport.RuleCheck> checks = new ArrayList<>(report.rules());
     List<TableJoiner.Outcome> outcomes = joiner.joinTables(rules);
     for (int i = 0; i < rules.size(); i++) {
-      checks.add(describeOutcome(rules.get(i), outcomes.get(i)));
+      checks.add(describeOutcome(rules.get(i), outcomes.get(i), rules.size()));
     }
     return new RuleReport.Check(
         report.snapshotName(), report.rowCount(), report.contract(), report.notNull(), checks);
   }
 
-  private RuleReport.RuleCheck describeOutcome(Rule rule, TableJoiner.Outcome outcome) {
+  private RuleReport.RuleCheck describeOutcome(
+      Rule rule, TableJoiner.Outcome outcome, int ruleCount) {
     JoinCounts.Side counts = outcome.counts().left();
     long orphanCount = counts.orphanRowCount();
     long limit = rule.maxViolations().resolveRowCount(counts.matchedRowCount() + orphanCount);
@@ -45,7 +46,8 @@ record ForeignKeyChecker(ClusterSession session, TableJoiner joiner) {
           Collections.min(
               joiner.findFirstRows(rule, counts.heaviestOrphans().getFirst()),
               Comparator.comparingLong(row -> order.getPosition(row.shardIndex(), row.rowIndex())));
-      witness = List.copyOf(new RowReader(session).describeRows(List.of(first)).values());
+      witness =
+          List.copyOf(new WitnessReader(session, ruleCount).describeRows(List.of(first)).values());
     }
     return new RuleReport.RuleCheck(
         rule,

@@ -1,6 +1,5 @@
 package dev.keymine.engine.rule.driver;
 
-import dev.keymine.api.result.Explanation;
 import dev.keymine.api.result.ViolationFile;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Failure;
@@ -18,7 +17,6 @@ import dev.keymine.storage.spi.DataType;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardLocation;
-import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +24,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,17 +48,6 @@ final class RowReader {
     this.session = session;
   }
 
-  /** Reads some rows, with one pass over each of their shards. */
-  Map<FindRows.RowId, Explanation.Row> describeRows(Collection<FindRows.RowId> rows) {
-    Map<Integer, SortedSet<Long>> rowIndexesByShard = groupByShard(rows);
-    Map<FindRows.RowId, Explanation.Row> described = new ConcurrentHashMap<>();
-    loadSkippedRowCounts(rowIndexesByShard.keySet());
-    runReads(
-        List.copyOf(rowIndexesByShard.entrySet()),
-        shard -> describeShardRows(shard.getKey(), shard.getValue(), described));
-    return described;
-  }
-
   /**
    * Returns the text of a column in each of {@code rows}. It is null for NULL, and in a file
    * without a readable copy, for which a profile is not held.
@@ -75,7 +61,13 @@ final class RowReader {
         shard -> {
           long[] rowIndexes = shard.getValue().stream().mapToLong(Long::longValue).toArray();
           try {
-            readRows(shard.getKey(), new int[] {columnIndex}, rowIndexes, Long.MAX_VALUE)
+            readRows(
+                    shard.getKey(),
+                    new int[] {columnIndex},
+                    rowIndexes,
+                    Long.MAX_VALUE,
+                    /* maxSpoolBytes= */ 0,
+                    /* maxTextLength= */ 0)
                 .forEachRow((i, data, start, _) ->
                     values.put(
                         new FindRows.RowId(shard.getKey(), rowIndexes[i]),
@@ -96,7 +88,7 @@ final class RowReader {
     return texts;
   }
 
-  private static Map<Integer, SortedSet<Long>> groupByShard(Collection<FindRows.RowId> rows) {
+  static Map<Integer, SortedSet<Long>> groupByShard(Collection<FindRows.RowId> rows) {
     Map<Integer, SortedSet<Long>> rowIndexesByShard = new TreeMap<>();
     rows.forEach(row ->
         rowIndexesByShard
@@ -121,34 +113,6 @@ final class RowReader {
             pendingIndexes.remove(index);
           });
       return pendingIndexes;
-    });
-  }
-
-  private void describeShardRows(
-      int shardIndex, SortedSet<Long> rowIndexSet, Map<FindRows.RowId, Explanation.Row> described) {
-    long[] rowIndexes = rowIndexSet.stream().mapToLong(Long::longValue).toArray();
-    List<TableColumn> columns = session.snapshot.schema().columns();
-    int[] columnIndexes =
-        IntStream.range(0, columns.size()).filter(i -> !columns.get(i).hasNestedValues()).toArray();
-    List<DataType> types =
-        Arrays.stream(columnIndexes).mapToObj(i -> ReadRow.getType(columns.get(i))).toList();
-    ReadRow.Result result = readRows(shardIndex, columnIndexes, rowIndexes, Long.MAX_VALUE);
-    long[] rowNumbers = computeRowNumbers(shardIndex, result);
-    Map<String, List<String>> structFields = session.snapshot.schema().findAmbiguousStructs();
-    result.forEachRow((i, data, start, _) -> {
-      Map<String, @Nullable String> values = new LinkedHashMap<>();
-      for (String value :
-          ViolationFile.formatValues(
-              types, ViolationFile.decodeValues(data, start, types.size()))) {
-        values.put(columns.get(columnIndexes[values.size()]).name(), value);
-      }
-      described.put(
-          new FindRows.RowId(shardIndex, rowIndexes[i]),
-          new Explanation.Row(
-              getFileName(session.snapshot.shards().get(shardIndex)),
-              rowNumbers[i],
-              values,
-              structFields));
     });
   }
 
@@ -220,7 +184,13 @@ final class RowReader {
   }
 
   /** Reads the ascending {@code rowIndexes} of a shard in one pass; see {@link ReadRow}. */
-  ReadRow.Result readRows(int shardIndex, int[] columnIndexes, long[] rowIndexes, long maxBytes) {
+  ReadRow.Result readRows(
+      int shardIndex,
+      int[] columnIndexes,
+      long[] rowIndexes,
+      long maxBytes,
+      long maxSpoolBytes,
+      int maxTextLength) {
     Shard shard = session.snapshot.shards().get(shardIndex);
     return callFirstCopy(
         shard,
@@ -233,7 +203,9 @@ final class RowReader {
                 shard.checksum(),
                 columnIndexes,
                 rowIndexes,
-                maxBytes));
+                maxBytes,
+                maxSpoolBytes,
+                maxTextLength));
   }
 
   /**

@@ -3,10 +3,13 @@ package dev.keymine.engine.rule.driver;
 import dev.keymine.api.result.ViolationFile;
 import dev.keymine.common.BigEndian;
 import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.cluster.FailureClassifier;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.engine.snapshot.ReadRow;
+import dev.keymine.engine.snapshot.ReadSpooledRows;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
@@ -20,12 +23,18 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * Joins any number of records, each of one row, with that row's values. It sorts them into file
- * order, and reads them in batches that fit the memory: one while it passes on the one before.
+ * order, and reads them in batches that fit the memory: one while it passes on the one before. The
+ * workers keep most values of a batch of CSV rows on disk, so that it can be larger.
  */
 final class ValueJoiner implements AutoCloseable {
   /** Each request for values passes over its file, so batches are as large as memory allows. */
   private static final int MAX_BATCH_BYTES = 256 << 20;
 
+  /** The values of a batch on the workers' disks, as a multiple of those in memory. */
+  private static final int SPOOL_FACTOR = 64;
+
+  private static final long MAX_SPOOL_BYTES = 1L << 30;
+  private static final long MAX_PAGE_BYTES = 4 << 20;
   private static final int ROW_OVERHEAD_BYTES = 96;
 
   /** Until a batch has been read, a row is assumed to be this many times its size in the files. */
@@ -39,6 +48,7 @@ final class ValueJoiner implements AutoCloseable {
   private final int[] columnIndexes;
   private final RowOrder order;
   private final long batchBytes;
+  private final long fullSpoolBytes;
   private final ViolationFile.Traits[] traits;
 
   /** The position of a row, followed by the caller's record. */
@@ -64,6 +74,10 @@ final class ValueJoiner implements AutoCloseable {
     Arrays.fill(traits, ViolationFile.Traits.NONE);
     order = new RowOrder(session.snapshot);
     batchBytes = Math.min(MAX_BATCH_BYTES, memoryBytes / 2);
+    fullSpoolBytes =
+        session.snapshot.schema().format() == TableSchema.Format.CSV
+            ? Math.min(MAX_SPOOL_BYTES, SPOOL_FACTOR * batchBytes)
+            : 0;
     entries = ExternalSorter.create(session, memoryBytes);
   }
 
@@ -83,22 +97,36 @@ final class ValueJoiner implements AutoCloseable {
     Iterator<byte[]> sorted = entries.iterator();
     Queue<byte[]> deferred = new PriorityQueue<>(Arrays::compareUnsigned);
     List<ShardRows> previous = new ArrayList<>();
-    while (sorted.hasNext() || !deferred.isEmpty()) {
-      long maxRowCount = Math.max(1, batchBytes / (rowBytes + ROW_OVERHEAD_BYTES));
+    boolean hasSpoolFailed = false;
+    while (sorted.hasNext() || !deferred.isEmpty() || !previous.isEmpty()) {
+      // A batch without spools always makes progress.
+      long spoolBytes = hasSpoolFailed ? 0 : fullSpoolBytes;
+      long maxRowCount = countBatchRows(rowBytes, spoolBytes);
       List<ShardRows> batch = new ArrayList<>();
+      List<byte[]> lostEntries = new ArrayList<>();
       Futures.runForEach(
           List.<Runnable>of(
-              () -> batch.addAll(readBatch(takeEntries(sorted, deferred, maxRowCount))),
-              () -> passOnRows(previous, consumer)),
+              () -> batch.addAll(readBatch(takeEntries(sorted, deferred, maxRowCount), spoolBytes)),
+              () -> passOnRows(previous, consumer, lostEntries)),
           2,
           Runnable::run);
+      deferred.addAll(lostEntries);
       for (ShardRows rows : batch) {
         deferred.addAll(rows.entries.subList(rows.result.getRowCount(), rows.entries.size()));
       }
-      rowBytes = measureRowBytes(batch);
+      hasSpoolFailed =
+          batch.removeIf(rows -> rows.result.getRowCount() == 0) || !lostEntries.isEmpty();
+      rowBytes = batch.isEmpty() ? rowBytes : measureRowBytes(batch);
       previous.addAll(batch);
     }
-    passOnRows(previous, consumer);
+  }
+
+  private long countBatchRows(long rowBytes, long spoolBytes) {
+    return Math.max(
+        1,
+        Math.min(
+            batchBytes / ROW_OVERHEAD_BYTES,
+            (batchBytes + spoolBytes) / (rowBytes + ROW_OVERHEAD_BYTES)));
   }
 
   /** The deferred entries precede the others. */
@@ -125,7 +153,8 @@ final class ValueJoiner implements AutoCloseable {
       var _ =
           readBatch(
               List.of(
-                  new ShardEntries(order.findRow(0).shardIndex(), List.of(new byte[Long.BYTES]))));
+                  new ShardEntries(order.findRow(0).shardIndex(), List.of(new byte[Long.BYTES]))),
+              /* spoolBytes= */ 0);
     }
     return List.of(traits);
   }
@@ -136,7 +165,7 @@ final class ValueJoiner implements AutoCloseable {
   }
 
   /** A fault repeats reads, so nothing is passed on before all have ended. */
-  private List<ShardRows> readBatch(List<ShardEntries> shards) {
+  private List<ShardRows> readBatch(List<ShardEntries> shards, long spoolBytes) {
     long entryCount = shards.stream().mapToLong(shard -> shard.entries.size()).sum();
     reader.loadSkippedRowCounts(shards.stream().map(ShardEntries::shardIndex).toList());
     Map<Integer, ShardRows> rowsByShard = new ConcurrentSkipListMap<>();
@@ -145,9 +174,21 @@ final class ValueJoiner implements AutoCloseable {
         shard -> {
           long[] rowIndexes =
               shard.entries.stream().mapToLong(entry -> findRow(entry).rowIndex()).toArray();
-          long maxBytes = ESTIMATE_TOLERANCE * batchBytes * rowIndexes.length / entryCount;
+          // With spools, the entries alone may take batchBytes.
+          long maxBytes =
+              (spoolBytes > 0 ? 1 : ESTIMATE_TOLERANCE)
+                  * batchBytes
+                  * rowIndexes.length
+                  / entryCount;
+          long maxSpoolBytes = ESTIMATE_TOLERANCE * spoolBytes * rowIndexes.length / entryCount;
           ReadRow.Result result =
-              reader.readRows(shard.shardIndex, columnIndexes, rowIndexes, maxBytes);
+              reader.readRows(
+                  shard.shardIndex,
+                  columnIndexes,
+                  rowIndexes,
+                  maxBytes,
+                  maxSpoolBytes,
+                  /* maxTextLength= */ 0);
           rowsByShard.put(
               shard.shardIndex,
               new ShardRows(
@@ -159,16 +200,56 @@ final class ValueJoiner implements AutoCloseable {
     return List.copyOf(rowsByShard.values());
   }
 
-  /** Empties {@code batch}. */
-  private static void passOnRows(List<ShardRows> batch, RowConsumer consumer) {
+  /** Empties {@code batch}. {@code lostEntries} receives those whose spool cannot be read. */
+  private void passOnRows(List<ShardRows> batch, RowConsumer consumer, List<byte[]> lostEntries) {
     while (!batch.isEmpty()) {
       ShardRows rows = batch.removeLast();
-      rows.result.forEachRow((index, values, start, length) -> {
-        byte[] entry = rows.entries.get(index);
-        byte[] record = Arrays.copyOfRange(entry, Long.BYTES, entry.length);
-        consumer.acceptRow(record, rows.rowNumbers[index], values, start, length);
-      });
+      ReadRow.RowConsumer passOnRow =
+          (index, values, start, length) -> {
+            byte[] entry = rows.entries.get(index);
+            byte[] record = Arrays.copyOfRange(entry, Long.BYTES, entry.length);
+            consumer.acceptRow(record, rows.rowNumbers[index], values, start, length);
+          };
+      rows.result.forEachRow(passOnRow);
+      ReadRow.Spool spool = rows.result.spool();
+      if (spool != null) {
+        int endIndex = rows.result.getRowCount();
+        int nextIndex = passOnSpool(spool, endIndex - spool.rowBytes().length, passOnRow);
+        lostEntries.addAll(rows.entries.subList(nextIndex, endIndex));
+      }
     }
+  }
+
+  /** Numbers the rows from {@code firstIndex}, and returns the index after the last one read. */
+  private int passOnSpool(ReadRow.Spool spool, int firstIndex, ReadRow.RowConsumer consumer) {
+    int[] rowBytes = spool.rowBytes();
+    long pageBytes = Math.min(MAX_PAGE_BYTES, batchBytes / 2);
+    int index = 0;
+    for (long offset = 0; index < rowBytes.length; ) {
+      int length = rowBytes[index];
+      for (int i = index + 1; i < rowBytes.length && length + rowBytes[i] <= pageBytes; i++) {
+        length += rowBytes[i];
+      }
+      byte[] page;
+      try {
+        page =
+            session
+                .client
+                .call(
+                    spool.workerId(), new ReadSpooledRows(session.tag, spool.id(), offset, length))
+                .data();
+      } catch (KeymineException e) {
+        if (!FailureClassifier.isWorkerFault(e)) {
+          throw e;
+        }
+        break;
+      }
+      for (int start = 0; start < length; start += rowBytes[index++]) {
+        consumer.acceptRow(firstIndex + index, page, start, rowBytes[index]);
+      }
+      offset += length;
+    }
+    return firstIndex + index;
   }
 
   private static long measureRowBytes(List<ShardRows> batch) {
@@ -177,6 +258,10 @@ final class ValueJoiner implements AutoCloseable {
             .flatMap(rows -> rows.result.blocks().stream())
             .mapToLong(block -> block.data().length)
             .sum();
+    for (ShardRows rows : batch) {
+      ReadRow.Spool spool = rows.result.spool();
+      valueBytes += spool == null ? 0 : Arrays.stream(spool.rowBytes()).asLongStream().sum();
+    }
     return valueBytes / batch.stream().mapToLong(rows -> rows.rowNumbers.length).sum();
   }
 

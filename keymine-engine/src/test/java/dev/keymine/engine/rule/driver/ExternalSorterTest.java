@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.ComputePool;
 import dev.keymine.storage.file.SharedDisk;
+import dev.keymine.testsupport.SmallHeap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +43,32 @@ class ExternalSorterTest {
         iterators.forEach(iterator -> assertThat(iterator.next()).isEqualTo(record));
       }
       assertThat(iterators).noneMatch(Iterator::hasNext);
+    }
+  }
+
+  @Test
+  void mergesLongRecordsThatExceedTheHeapTogether(@TempDir Path directory) throws Exception {
+    assertThat(SmallHeap.runMain(directory, "48m", LongRecordSorter.class, directory.toString()))
+        .endsWith("sorted=100");
+  }
+
+  static final class LongRecordSorter {
+    private LongRecordSorter() {}
+
+    public static void main(String[] arguments) {
+      try (ComputePool pool = new ComputePool(1);
+          ExternalSorter sorter =
+              new ExternalSorter(
+                  new SharedDisk(Path.of(arguments[0])), pool.getShare("test", 1, true), 1 << 20)) {
+        for (int i = 99; i >= 0; i--) {
+          sorter.addRecord(Arrays.copyOf(new byte[] {(byte) i}, 1_000_000));
+        }
+        int count = 0;
+        for (byte[] record : sorter) {
+          count += record[0] == count && record.length == 1_000_000 ? 1 : 0;
+        }
+        System.out.println("sorted=" + count);
+      }
     }
   }
 }
