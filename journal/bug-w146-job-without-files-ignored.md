@@ -10,4 +10,6 @@
 
 **Cost.** `'t/*/orders.csv'` is refused while an unrelated job writes to `t/spark_out`. The message names the directory and the way on.
 
-**Test.** Two rows of `FileSetTest.refusesAnIncompleteOrDoubledTable`. They replace the test of the exception.
+**A tester of the fix found a second case** (W158), which 0.5.0 has too: `t/*/day=1/*.csv` never inspected `t/asia`, because the next segment is a literal and not the last. Every directory to which a wildcard has led is now inspected, which costs one more listing of each. So `t/*/x/*.csv` is refused beside a job in `t/other`, which a test had accepted: a job can write `x/` too.
+
+**Test.** Four rows of `FileSetTest.refusesAnIncompleteOrDoubledTable`. They replace the test of the exception.

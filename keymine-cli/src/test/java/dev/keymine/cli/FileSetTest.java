@@ -86,7 +86,6 @@ class FileSetTest {
           0.part 1.part                                                             |             |2
           000000_0 .000000_0.Xy12ab .env.sample _notes:x _SUCCESS:x _c/offsets/0:v1 |             |1
           a.csv _a.csv.bak _notes.txt:notes\\nid _old/a.csv.orig                    |             |1
-          east/t/a.csv other/_temporary/0/a.csv                                     |*/t/*.csv    |1
           z=/a.csv z=none/a.csv z=__HIVE_DEFAULT_PARTITION__/a.csv                  |             |3
           code=01/a.csv code=1/a.csv code=A/a.csv code=NULL/a.csv                   |             |4
           """)
@@ -156,6 +155,8 @@ class FileSetTest {
           a.csv .b.txt                                                    |        |.b.txt
           east/a.csv .net/a.txt                                           |        |.net/a.txt
           east/t.csv west/_temporary/0/t.csv                              |*/t.csv |west/_temporary
+          eu/d=1/a.csv us/_temporary/0/d=1/a.csv                          |*/d=1/*.csv|us/_temporary
+          eu/x/y/a.csv us/_temporary/0/x/y/a.csv                          |*/x/y/a.csv|us/_temporary
           east/r-0 west/_temporary/0/r-1                                  |*/r-0   |west/_temporary
           east/t.csv west/_temporary/0/t.csv.tmp                          |*/t.csv |west/_temporary
           east/t/a.csv _temporary/0/west/t/a.csv                          |*/t     |_temporary

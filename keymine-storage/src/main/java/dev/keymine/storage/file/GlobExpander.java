@@ -177,9 +177,7 @@ public final class GlobExpander {
     List<String> rest = segments.isEmpty() ? segments : segments.subList(1, segments.size());
     String directory = path.toString().replaceFirst("(?<=[^/])$", "/");
     traversedDirectories.add(directory);
-    if (hasWildcard(segment)
-        || (segments.size() < globSegmentCount
-            && (rest.isEmpty() || String.valueOf(path.getFileName()).contains("=")))) {
+    if (hasWildcard(segment) || segments.size() < globSegmentCount) {
       directoriesByRealPath.putIfAbsent(realPath, directory);
     }
     if (segment.equals(ANY_DIRECTORIES)) {

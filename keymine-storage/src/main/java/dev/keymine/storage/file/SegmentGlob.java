@@ -55,7 +55,7 @@ public final class SegmentGlob {
 
   /**
    * Returns whether a wildcard or a recursion selects entries of the directory {@code names}, or
-   * has led to it, and it is a partition or the parent of the last segment.
+   * has led to it. So it does for a partition, and for the parent of the last segment.
    */
   public boolean matchesDirectory(List<String> names) {
     boolean isPartition = !names.isEmpty() && names.getLast().contains("=");
@@ -63,7 +63,7 @@ public final class SegmentGlob {
         .anyMatch(index ->
             isPartition
                 || index >= segments.size() - 1
-                || GlobExpander.hasWildcard(segments.get(index)));
+                || segments.subList(0, index + 1).stream().anyMatch(GlobExpander::hasWildcard));
   }
 
   /** Bit i of the result is set if the first i segments can consume {@code names}. */
