@@ -37,6 +37,29 @@ class PruneLostResultTest {
     }
   }
 
+  @Test
+  void keepsALostJobAfterARestore() throws IOException {
+    Path table = Files.writeString(directory.resolve("one.csv"), "a,b\n1,2\n1,3\n");
+    Path backup = directory.resolve("rescue.zip");
+    String lostId;
+    try (ClusterFixture cluster = ClusterFixture.start(directory, /* coordinatorCount= */ 1)) {
+      lostId = profileTable(cluster, table, "lost");
+      for (Path file : listResultFiles()) {
+        Files.write(file, new byte[16], StandardOpenOption.WRITE);
+      }
+      cluster.runCommand("backup", "create", backup).assertFailure(3, lostId);
+    }
+    Path restoredDirectory = Files.createDirectory(directory.resolve("restored"));
+    try (ClusterFixture cluster =
+        ClusterFixture.start(restoredDirectory, /* coordinatorCount= */ 1)) {
+      cluster.runCommand("backup", "restore", backup).assertSuccess();
+
+      CommandResult result = cluster.runCommand("prune", "--older-than", "1ms", "--keep-last", "1");
+
+      assertThat(result.assertSuccess()).doesNotContain(lostId);
+    }
+  }
+
   /** Returns the job's id. Each table differs, so that no job reuses the result of another. */
   private static String profileTable(ClusterFixture cluster, Path table, String name)
       throws IOException {

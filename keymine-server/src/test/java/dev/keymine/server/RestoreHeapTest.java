@@ -14,6 +14,7 @@ import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -93,6 +94,7 @@ class RestoreHeapTest {
         new Backup.Settings(List.of(), Map.of(), 0, auditLog, null, List.of(), List.of(), null);
     try (ZipOutputStream archive = new ZipOutputStream(Files.newOutputStream(file))) {
       archive.putNextEntry(new ZipEntry(BackupEntries.MANIFEST));
+      archive.write("{}".getBytes(StandardCharsets.UTF_8));
       archive.putNextEntry(new ZipEntry(BackupEntries.STATE));
       StateCodec.writeValue(new Backup("id", snapshots, List.of(), settings, false, null), archive);
     }

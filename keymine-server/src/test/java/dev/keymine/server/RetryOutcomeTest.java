@@ -20,6 +20,7 @@ import dev.keymine.testsupport.Conditions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -221,6 +222,46 @@ class RetryOutcomeTest {
     assertThatThrownBy(() -> uploadRows("orders", abandoned)).hasMessageContaining("was closed");
 
     assertThat(cluster.getLeader().listSnapshots(User.ADMIN)).hasSize(1);
+  }
+
+  @Test
+  void readsTheWholeBodyOfARepeatedRequest() throws IOException {
+    createClient(cluster.getAdminToken()).send(createSnapshotRequest());
+    String body = "{\"snapshot\": \"table\"}" + " ".repeat(3 << 20);
+    String request =
+        "POST /api/v1/jobs HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nIdempotency-Key: k\r\nContent-Length: %d\r\n\r\n"
+            .formatted(cluster.getAdminToken(), body.length());
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), api.getPort())) {
+      InputStream responses = socket.getInputStream();
+      socket.getOutputStream().write((request + body).getBytes(StandardCharsets.UTF_8));
+      assertThat(responses.readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+    }
+
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), api.getPort())) {
+      InputStream responses = socket.getInputStream();
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      assertThat(responses.readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+      String nextRequest = "GET /absent HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write((body + nextRequest).getBytes(StandardCharsets.UTF_8));
+
+      assertThat(responses.readAllBytes()).asString().contains("HTTP/1.1 404");
+    }
+  }
+
+  @Test
+  void restoresABackupOfWhichSomethingWasDeletedSince() throws Exception {
+    createClient(cluster.getAdminToken()).send(createSnapshotRequest());
+    Path backup = directory.resolve("backup.zip");
+    try (OutputStream output = Files.newOutputStream(backup)) {
+      cluster.getLeader().prepareBackup(User.ADMIN).writeContent(output);
+    }
+    api.sendAsAdmin("DELETE", "/snapshots/table", "");
+
+    sendWithLostResponse(
+        ApiRequest.create("POST", "restore").withFile(backup),
+        () -> api.sendAsAdmin("DELETE", "/snapshots/table", ""));
+
+    assertThat(api.getJson("/snapshots").get("snapshots")).isEmpty();
   }
 
   /** A proxy may end a request's direction of the connection, and still forward the response. */

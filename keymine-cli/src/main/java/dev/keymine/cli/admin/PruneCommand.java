@@ -95,9 +95,12 @@ public final class PruneCommand extends ClientCommand {
       boolean isCandidate = isSelected(job, "snapshot") && job.hasValue("finished_at");
       // Failed jobs and lost results do not count, so that they cannot displace the last results.
       String group = job.getString("owner") + "/" + job.getString("kind");
+      boolean isLost = "result_lost".equals(job.findString("reason"));
       boolean isKept =
-          isCandidate && hasUsableResult(job) && countsByOwner.getOrDefault(group, 0) < keptCount;
-      if (isKept && isResultIntact(client, job)) {
+          isCandidate
+              && (isLost || hasUsableResult(job))
+              && countsByOwner.getOrDefault(group, 0) < keptCount;
+      if (isKept && !isLost && isResultIntact(client, job)) {
         countsByOwner.merge(group, 1, Integer::sum);
       }
       if (isCandidate && !isKept && Instant.parse(job.getString("finished_at")).isBefore(cutoff)) {

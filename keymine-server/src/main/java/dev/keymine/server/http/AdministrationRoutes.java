@@ -36,7 +36,7 @@ record AdministrationRoutes(ClusterService service) {
         Route.create("GET", "/audit", this::listRowAccesses, "user", "snapshot", "since"),
         Route.create("GET", "/backup", this::sendBackup, "without_uploads"),
         Route.create("GET", "/restore", this::checkRestore, "backup_id"),
-        Route.create("POST", "/restore", this::restoreBackup));
+        Route.create("POST", "/restore", this::restoreBackup).withReplay(Route.Replay.NO_CONTENT));
   }
 
   private void listWorkers(Exchange exchange) throws IOException {

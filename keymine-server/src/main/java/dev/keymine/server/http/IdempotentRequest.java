@@ -6,6 +6,8 @@ import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.service.ClusterService;
 import dev.keymine.server.state.RequestKey;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -64,9 +66,15 @@ record IdempotentRequest(ClusterService service, Route route, String requestKey)
   /** Sends the response, and returns true, if the change has been made. */
   boolean tryReplay(Exchange exchange) throws IOException {
     String reply = service.findReply(requestKey);
-    if (reply != null) {
-      Objects.requireNonNull(route.replay()).sendResponse(exchange, reply);
+    if (reply == null) {
+      return false;
     }
-    return reply != null;
+    // Most clients read no response until they have sent the whole request. A user whose token has
+    // ended could prolong that, and has no large body to repeat.
+    InputStream body =
+        exchange.user() == null ? InputStream.nullInputStream() : exchange.openFile();
+    Objects.requireNonNull(route.replay()).sendResponse(exchange, reply);
+    body.transferTo(OutputStream.nullOutputStream());
+    return true;
   }
 }

@@ -13,7 +13,6 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +36,7 @@ record SnapshotRoutes(ClusterService service) {
                 "options_bytes",
                 "request_id",
                 "dry_run")
-            .withReplay(this::replayUpload),
+            .withReplay(this::replayCreation),
         Route.create("GET", "/snapshots/{name}", this::getSnapshot),
         Route.create("DELETE", "/snapshots/{name}", this::deleteSnapshot, "id", "unused")
             .withReplay(Route.Replay.NO_CONTENT),
@@ -115,13 +114,6 @@ record SnapshotRoutes(ClusterService service) {
         sizeBytes > 0
             ? content.readNBytes(sizeBytes)
             : Objects.requireNonNullElse(text, "{}").getBytes(StandardCharsets.UTF_8));
-  }
-
-  private void replayUpload(Exchange exchange, String nameAndId) throws IOException {
-    // Before the body is read, which a revoked user could prolong.
-    var _ = exchange.getCaller();
-    exchange.openFile().transferTo(OutputStream.nullOutputStream());
-    replayCreation(exchange, nameAndId);
   }
 
   private void replayCreation(Exchange exchange, String nameAndId) throws IOException {

@@ -37,6 +37,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -209,8 +210,10 @@ final class BackupOperations {
     ZipInputStream archive = new ZipInputStream(content);
     try {
       openEntry(archive, BackupEntries.MANIFEST);
+      JsonObject manifest = JsonObject.parse(archive.readAllBytes());
       openEntry(archive, BackupEntries.STATE);
       PendingRestore backup = new PendingRestore(StateCodec.readValue(archive, Backup.class));
+      addOmittedJobs(manifest, backup.jobs());
       // Verifies the CRC of the entry.
       archive.closeEntry();
       restoreState(backup, archive);
@@ -219,6 +222,16 @@ final class BackupOperations {
       KeymineException classified = classifyFailure(failure);
       LOGGER.log(Level.WARNING, "A restore has failed: " + classified.getMessage());
       throw classified;
+    }
+  }
+
+  /** Backups of release 0.5.0 and earlier have only the id of a job whose result is lost. */
+  private static void addOmittedJobs(JsonObject manifest, Queue<JobRecord> jobs) {
+    Set<String> omittedIds = new LinkedHashSet<>(manifest.getStrings("omitted_lost_jobs"));
+    jobs.forEach(job -> omittedIds.remove(job.getId()));
+    for (String jobId : omittedIds) {
+      long timeMillis = Instant.parse(manifest.getString("created_at")).toEpochMilli();
+      jobs.add(JobRecord.createLost(jobId, timeMillis));
     }
   }
 
@@ -249,7 +262,7 @@ final class BackupOperations {
         }
         restoreJobs(backup.jobs(), archive);
         restoreAuditLog(backup.settings().auditLog());
-        log.submitCommand(
+        log.submitOnce(
             new Command.FinishRestore(
                 backup.settings().withoutAuditLog(),
                 /* distrustsSize= */ true,

@@ -1,9 +1,11 @@
 package dev.keymine.server.state;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.PartialReason;
 import dev.keymine.api.RowAccess;
 import dev.keymine.api.RuleVerdict;
+import dev.keymine.api.cluster.User;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.protocol.DriverId;
 import java.util.List;
@@ -34,6 +36,27 @@ public record JobRecord(
 
   public static JobRecord createQueued(JobSubmission submission) {
     return new JobRecord(submission, JobState.QUEUED, JobExecution.INITIAL, null, null, null, 0);
+  }
+
+  /** Returns a job of the admin, of which only the id and the loss of its result are known. */
+  public static JobRecord createLost(String jobId, long timeMillis) {
+    JobSubmission submission =
+        new JobSubmission(
+            jobId,
+            User.ADMIN.id(),
+            /* requestId= */ null,
+            /* snapshotName= */ "unknown",
+            /* snapshotId= */ "",
+            JobOptions.DEFAULT,
+            /* selectedColumnCount= */ 0,
+            /* resultKey= */ jobId,
+            timeMillis,
+            /* version= */ null,
+            List.of(),
+            List.of(),
+            /* baseline= */ null,
+            /* database= */ null);
+    return createQueued(submission).cancel(timeMillis).withLostResult();
   }
 
   public String getId() {

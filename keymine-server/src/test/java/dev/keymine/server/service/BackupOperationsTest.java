@@ -18,6 +18,7 @@ import dev.keymine.server.state.TermLog;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,7 @@ class BackupOperationsTest {
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     try (ZipOutputStream archive = new ZipOutputStream(content)) {
       archive.putNextEntry(new ZipEntry(BackupEntries.MANIFEST));
+      archive.write("{}".getBytes(StandardCharsets.UTF_8));
       archive.putNextEntry(new ZipEntry(BackupEntries.STATE));
       StateCodec.writeValue(new Backup("id", List.of(), List.of(), settings, false, null), archive);
     }

@@ -36,7 +36,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +99,30 @@ class BackupTest {
 
     jobIds.forEach(id -> target.getLeader().deleteJob(User.ADMIN, id));
     assertThat(readManifest(createBackup(target)).getStrings("omitted_lost_jobs")).isEmpty();
+  }
+
+  @Test
+  void namesALostResultThatOnlyTheManifestOfAnEarlierReleaseHas() throws IOException {
+    ByteArrayOutputStream earlier = new ByteArrayOutputStream();
+    try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(createBackup(source)));
+        ZipOutputStream output = new ZipOutputStream(earlier)) {
+      output.putNextEntry(new ZipEntry(input.getNextEntry().getName()));
+      JsonObject manifest = JsonObject.parse(input.readAllBytes());
+      manifest.set("omitted_lost_jobs", List.of("0123456789abcdef"));
+      output.write(manifest.format().getBytes(StandardCharsets.UTF_8));
+      for (ZipEntry entry; (entry = input.getNextEntry()) != null; ) {
+        output.putNextEntry(new ZipEntry(entry.getName()));
+        input.transferTo(output);
+      }
+    }
+    restoreBackup(earlier.toByteArray());
+
+    assertThat(readManifest(createBackup(target)).getStrings("omitted_lost_jobs"))
+        .containsExactly("0123456789abcdef");
+    assertThat(target.getLeader().getJob(User.ADMIN, "0123456789abcdef").reason())
+        .isEqualTo("result_lost");
+    target.getLeader().deleteJob(User.ADMIN, "0123456789abcdef");
+    assertRestored();
   }
 
   @Test
