@@ -92,6 +92,7 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [checkpoint-log](checkpoint-log.md) | Progress in a replicated log, the estimate of the rest, and a cover beyond the heap |
 | | [machines-come-and-go](machines-come-and-go.md) | Early third copies, the hand-over after SIGTERM, and new workers |
 | | [slow-holders](slow-holders.md) | Finding a slow holder by its slices, and what faults cost with a core for each worker |
+| | [random-cuts-on-48-workers](random-cuts-on-48-workers.md) | Jobs of each kind under lasting cuts, a wrong MTU and a slow disk |
 | | [full-disks](full-disks.md) | Fewer open stages after a full disk, and which files displace which |
 | | [time-left](time-left.md) | The estimate of the remaining time, timeouts that keep their levels, and results that fit no disk |
 | | [versions](versions.md) | What identifies a build, and what is reused within it |

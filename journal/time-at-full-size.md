@@ -183,7 +183,7 @@ On one such processor and 2 million rows, both builds take the same CPU time. A 
 | The steps before the search | 78 | 27 to 44% idle, as before: [no barrier was removed](route-budget.md#what-stands-in-the-way) |
 | Storing the result | 3, from 33 | It now [overlaps the enumeration](storing-during-the-enumeration.md). These coordinators may also have had more cores |
 
-The analysts' p95 was 16.2 s. Their encodings took 6.1 s in the median, and about 5 s even for 50,000 rows. During the pivots, a worker had a request waiting for memory 1.3% of the time. We have not traced that delay.
+The analysts' p95 was 16.2 s. Their encodings took 6.1 s in the median, and about 5 s even for 50,000 rows. During the pivots, a worker had a request waiting for memory 1.3% of the time. The delay was [a queue at the dictionaries' owners](bug-x111-lookups-wait-in-turn.md).
 
 ### Seed 9620, under faults
 
