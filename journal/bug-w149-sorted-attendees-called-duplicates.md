@@ -19,3 +19,5 @@ Differences of the ids' codes: a dictionary's codes are in no order, and the dri
 **Cost.** A key whose repeats lie together and differ in a counter takes one pass over the files of up to 256 groups. A batch gets only its count if its ids have irregular gaps, if one of those files is lost, or if it has random ids and repeats scattered rows of another file.
 
 **Left.** Attendees who were added as one batch. Under random ids, also a presale whose second attendees came later and in the same order, if the table is sorted by the ticket.
+
+[W157](bug-w157-round-robin-attendees-called-duplicates.md) has since removed this inference.

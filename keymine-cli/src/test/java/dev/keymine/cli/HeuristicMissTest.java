@@ -136,8 +136,7 @@ class HeuristicMissTest {
 
   /** 30 orders are inserted again. */
   @Test
-  @ExpectedFailure(bug = "W115", message = "rows that differ in a random id")
-  void callsRowsDuplicatesThatDifferInARandomId() throws IOException {
+  void statesTheCountOfRowsThatDifferInARandomId() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     Path orders =
         writeTable(
@@ -147,7 +146,22 @@ class HeuristicMissTest {
             row -> row % 5000 + ",C" + row % 5000 % 300 + "," + random.nextInt(Integer.MAX_VALUE));
     assertThat(runCommand("profile", orders))
         .as("rows that differ in a random id")
-        .contains("30 rows are duplicates");
+        .contains("WARNING: 30 rows repeat a value of the key (order_id)");
+  }
+
+  /** 30 bookings have a second attendee. */
+  @Test
+  @ExpectedFailure(bug = "W157", message = "an id in the range of epoch times")
+  void callsNoRowsDuplicatesThatDifferInAnIdInTheFormOfATime() throws IOException {
+    Path attendees =
+        writeTable(
+            "attendees",
+            "booking,customer,attendee_id",
+            5030,
+            row -> row % 5000 + ",C" + row % 5000 % 300 + "," + (1_400_000_001 + row));
+    assertThat(runCommand("profile", attendees))
+        .as("an id in the range of epoch times")
+        .doesNotContain("are duplicates");
   }
 
   /** One product in 10 has another price for one channel in one region. */

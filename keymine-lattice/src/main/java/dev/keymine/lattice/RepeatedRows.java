@@ -7,11 +7,11 @@ package dev.keymine.lattice;
  */
 public enum RepeatedRows {
   /**
-   * They were not examined, have too little content to tell, or differ in what may be an id or a
+   * They were not examined, have too little content to tell, or differ in an id or in what may be a
    * time. Also for any other rule.
    */
   UNKNOWN,
-  /** All rows of each value have the same content. */
+  /** All rows of each value are equal, apart from times. */
   DUPLICATES,
   /** No two rows of a value have the same content. */
   DIFFERENT,

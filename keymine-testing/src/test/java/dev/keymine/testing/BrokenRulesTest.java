@@ -116,13 +116,13 @@ class BrokenRulesTest {
 
   /** The NULL group of the key is the largest by far. */
   @Test
-  void callsRowsDuplicatesThatDifferOnlyInAGeneratedId() throws IOException {
+  void statesTheCountOfRowsThatDifferOnlyInAGeneratedId() throws IOException {
     List<List<String>> rows = createEntities(row -> row);
     appendRows(rows, 400, 3, index -> ROW_COUNT + index);
     rows.subList(ROW_COUNT / 2, ROW_COUNT).forEach(row -> row.set(0, null));
 
     assertThat(formatSummary(profileTable(rows)))
-        .contains("WARNING: 400 rows are duplicates of the key (c0).");
+        .contains("WARNING: 400 rows repeat a value of the key (c0). Such rows may differ");
   }
 
   /** Each attendee has the next number. A second one registers with the first, or at any time. */
@@ -143,14 +143,15 @@ class BrokenRulesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 1000})
-  void callsABatchDuplicatesThatWasInsertedAgainUnderNewIds(int count) throws IOException {
+  void statesTheCountOfABatchThatWasInsertedAgainUnderNewIds(int count) throws IOException {
     List<List<String>> rows = createEntities(row -> row);
     for (int i = 0; i < count; i++) {
       rows.add(new ArrayList<>(rows.get(i * (ROW_COUNT / count))));
       rows.getLast().set(3, Integer.toString(ROW_COUNT + i));
     }
 
-    assertThat(formatSummary(profileTable(rows))).contains(" rows are duplicates of the key (c0).");
+    assertThat(formatSummary(profileTable(rows)))
+        .contains("WARNING: %,d rows repeat a value of the key (c0). Such rows".formatted(count));
   }
 
   @ParameterizedTest

@@ -170,7 +170,6 @@ final class BrokenKeys {
             new KeyGroups(
                 judge,
                 counts,
-                table,
                 lhs,
                 table
                     .fetchGroups()

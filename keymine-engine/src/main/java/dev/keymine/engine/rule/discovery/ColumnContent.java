@@ -30,7 +30,8 @@ enum ColumnContent {
     Kind kind = statistics.shape().kind();
     ColumnRole role = judge.getRole(column);
     boolean isAssigned =
-        isCounter(judge, column)
+        role == ColumnRole.SEQUENCE
+            || origin == Origin.COUNTER
             || (role == ColumnRole.CODE && statistics.maxValueBytes() >= MIN_RANDOM_ID_BYTES);
     if (origin == Origin.TIME || (isKey && isAssigned)) {
       return GENERATED;
@@ -45,11 +46,5 @@ enum ColumnContent {
             || (judge.isNearlyUnique(column) && role != ColumnRole.MEASURE)
         ? AMBIGUOUS
         : CONTENT;
-  }
-
-  /** Returns whether the values of {@code column} seem to be numbered in the order of insertion. */
-  static boolean isCounter(RuleJudge judge, int column) {
-    return judge.getRole(column) == ColumnRole.SEQUENCE
-        || judge.getStatistics(column).shape().origin() == Origin.COUNTER;
   }
 }

@@ -9,19 +9,13 @@ import java.util.stream.IntStream;
  *
  * @param uniformIds by row, 1 if it belongs to the uniform sample, and else the id of NULL
  * @param columns the profiled ones
- * @param positions by row, as in {@code SampleGroups.Rows}; only of {@link
- *     GroupSampler#collectGroups}
  */
-public record GroupSample(int rowCount, int[] uniformIds, List<Column> columns, long[] positions) {
+public record GroupSample(int rowCount, int[] uniformIds, List<Column> columns) {
   /** The id of NULL. */
   static final int NULL_ID = 0;
 
   /** The estimates of two equivalent columns differ by at most this share. */
   private static final double MAX_VALUE_COUNT_DEVIATION = 0.25;
-
-  GroupSample(int rowCount, int[] uniformIds, List<Column> columns) {
-    this(rowCount, uniformIds, columns, new long[0]);
-  }
 
   /**
    * One sampled column.

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -52,8 +51,6 @@ public final class GroupSampler {
 
   /** By column, the estimate from its anchors, or 0. */
   private final long[] valueCounts;
-
-  private record FetchedRows(double[] draws, long[] filePositions) {}
 
   private interface ColumnConsumer {
     void acceptColumn(int column, long[] codes, double[] draws);
@@ -104,7 +101,7 @@ public final class GroupSampler {
             rates.keySet().stream().mapToLong(code -> code).toArray(),
             rates.values().stream().mapToDouble(rate -> rate).toArray());
     GroupSample.Column[] columns = new GroupSample.Column[columnIndexes.length];
-    FetchedRows rows =
+    double[] draws =
         new GroupSampler(session, columnIndexes, memoryBytes)
             .fetchColumns(
                 0,
@@ -112,8 +109,7 @@ public final class GroupSampler {
                 (column, codes, _) ->
                     columns[column] =
                         new GroupSample.Column(columnIndexes[column], numberValues(codes), 0));
-    return new GroupSample(
-        rows.draws.length, new int[rows.draws.length], List.of(columns), rows.filePositions);
+    return new GroupSample(draws.length, new int[draws.length], List.of(columns));
   }
 
   /** Returns the memory with which all columns are fetched at once. */
@@ -131,17 +127,14 @@ public final class GroupSampler {
     GroupSample.Column[] columns = new GroupSample.Column[columnIndexes.length];
     double[] rowDraws =
         fetchColumns(
-                rate,
-                values,
-                (column, codes, draws) -> {
-                  int[] ids = numberValues(codes);
-                  long valueCount =
-                      valueCounts[column] > 0
-                          ? valueCounts[column]
-                          : extrapolateValueCount(ids, draws);
-                  columns[column] = new GroupSample.Column(columnIndexes[column], ids, valueCount);
-                })
-            .draws;
+            rate,
+            values,
+            (column, codes, draws) -> {
+              int[] ids = numberValues(codes);
+              long valueCount =
+                  valueCounts[column] > 0 ? valueCounts[column] : extrapolateValueCount(ids, draws);
+              columns[column] = new GroupSample.Column(columnIndexes[column], ids, valueCount);
+            });
     int[] uniformIds = new int[rowDraws.length];
     Arrays.setAll(uniformIds, row -> rowDraws[row] < rate ? 1 : GroupSample.NULL_ID);
     return new GroupSample(uniformIds.length, uniformIds, List.of(columns));
@@ -266,11 +259,11 @@ public final class GroupSampler {
 
   /**
    * Passes the sampled codes of each column to {@code consumer}, on the compute threads, and
-   * returns the draw and the position of each row.
+   * returns the draw of each row.
    */
-  private FetchedRows fetchColumns(
+  private double[] fetchColumns(
       double uniformRate, List<SampleGroups.Values> values, ColumnConsumer consumer) {
-    FetchedRows rows = new FetchedRows(new double[0], new long[0]);
+    double[] rowDraws = {};
     for (int start = 0; start < columnIndexes.length; start += batchSize) {
       int firstColumn = start;
       int[] batch =
@@ -300,26 +293,21 @@ public final class GroupSampler {
       }
       session.compute.runAll(
           batch.length,
-          i ->
-              consumer.acceptColumn(
-                  firstColumn + i, orderValues(parts, part -> part.codes()[i], positions), draws));
-      rows = new FetchedRows(draws, orderValues(parts, SampleGroups.Rows::positions, positions));
+          i -> consumer.acceptColumn(firstColumn + i, orderCodes(parts, i, positions), draws));
+      rowDraws = draws;
     }
-    return rows;
+    return rowDraws;
   }
 
-  private static long[] orderValues(
-      List<SampleGroups.Rows> parts,
-      Function<SampleGroups.Rows, long[]> getValues,
-      int[] positions) {
-    long[] values = new long[positions.length];
+  private static long[] orderCodes(List<SampleGroups.Rows> parts, int column, int[] positions) {
+    long[] codes = new long[positions.length];
     int row = 0;
     for (SampleGroups.Rows part : parts) {
-      for (long value : getValues.apply(part)) {
-        values[positions[row++]] = value;
+      for (long code : part.codes()[column]) {
+        codes[positions[row++]] = code;
       }
     }
-    return values;
+    return codes;
   }
 
   private long computeSeed(int splitId) {

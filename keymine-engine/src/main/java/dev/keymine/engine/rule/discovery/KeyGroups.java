@@ -78,13 +78,7 @@ final class KeyGroups {
    * @param counts has counted {@code key}
    * @param rules those that the counts have confirmed
    */
-  KeyGroups(
-      RuleJudge judge,
-      RuleCounts counts,
-      RuleFinder.TableAccess table,
-      ColumnSet key,
-      GroupSample fetched,
-      RuleSet rules) {
+  KeyGroups(RuleJudge judge, RuleCounts counts, ColumnSet key, GroupSample fetched, RuleSet rules) {
     this.judge = judge;
     this.key = key;
     this.counts = counts;
@@ -103,13 +97,10 @@ final class KeyGroups {
             .mapToDouble(i -> -Math.log(agreeRates[i]))
             .sum();
     lacksContent = surprise * violationCount < MIN_CONTENT_SURPRISE;
-    // A sequence may number the attendees of a booking, and not the inserts of a row.
-    boolean ignoresIds = !lacksContent && hasBatchOfRepeats(table);
+    // An id is compared: it may number the attendees of a booking, and not the inserts of a row.
     comparedColumns =
-        listOtherColumns(i ->
-            lacksContent
-                || classifyColumn(i) != ColumnContent.GENERATED
-                || !(ignoresIds || judge.isTime(i)));
+        listOtherColumns(
+            i -> lacksContent || classifyColumn(i) != ColumnContent.GENERATED || !judge.isTime(i));
     contentColumns =
         listOtherColumns(i -> lacksContent || classifyColumn(i) == ColumnContent.CONTENT);
     copies = groupEqualRows(contentColumns);
@@ -165,24 +156,6 @@ final class KeyGroups {
             && hasEqualRows(contentColumns)
             && counts.countDistinctRows(key, columns)
                 > counts.countDistinctRows(key, contentColumns));
-  }
-
-  /** Returns whether some rows differ in a generated id, and each such id shows a batch. */
-  private boolean hasBatchOfRepeats(RuleFinder.TableAccess table) {
-    int[] idColumns =
-        listOtherColumns(column ->
-            classifyColumn(column) == ColumnContent.GENERATED
-                && !judge.isTime(column)
-                && refineGroups(groups, column).countRepeats() < groups.countRepeats());
-    RepeatBatch batch = new RepeatBatch(fetched, groups, violationCount);
-    return idColumns.length > 0
-        && batch.liesTogether()
-        && Arrays.stream(idColumns)
-            .allMatch(column ->
-                ColumnContent.isCounter(judge, column)
-                    ? batch.hasConsecutiveIds(
-                        table.readValues().apply(judge.getTableIndex(column), fetched.positions()))
-                    : batch.hasRepeatedRun());
   }
 
   private boolean hasDifferingRows(int[] columns) {

@@ -22,7 +22,6 @@ import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the real rules. The sample proposes them, and only counts on all rows confirm them. */
 public final class RuleFinder {
@@ -51,14 +50,11 @@ public final class RuleFinder {
    * @param isVerified accepts an LHS and an RHS or {@link RealRule#KEY} that are known to hold
    * @param countViolations returns the tallies of candidates, by candidate and RHS
    * @param fetchGroups returns rows of the given groups of an LHS, with the columns of the sample
-   * @param readValues returns the text of a column at the positions of such rows, or null for NULL
-   *     and for a file that is lost
    */
   public record TableAccess(
       BiPredicate<int[], Integer> isVerified,
       Function<List<Candidate>, List<List<Tally>>> countViolations,
-      BiFunction<int[], List<CountViolations.Group>, GroupSample> fetchGroups,
-      BiFunction<Integer, long[], List<@Nullable String>> readValues) {}
+      BiFunction<int[], List<CountViolations.Group>, GroupSample> fetchGroups) {}
 
   private record Search(
       List<Proposal> proposals, SingleColumnSearch singles, CompositeSearch composites) {}

@@ -9,7 +9,6 @@ import dev.keymine.engine.rule.discovery.GroupSample;
 import dev.keymine.engine.rule.discovery.GroupSampler;
 import dev.keymine.engine.rule.discovery.RuleFinder;
 import dev.keymine.engine.rule.protocol.Candidate;
-import dev.keymine.engine.rule.protocol.SampleGroups;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.lattice.ColumnStatistics;
@@ -17,7 +16,6 @@ import dev.keymine.lattice.ProfileResult;
 import dev.keymine.lattice.RealRules;
 import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -104,12 +102,7 @@ public final class RuleDiscovery {
             candidates -> createCounter.apply(candidates).countViolations(candidates, 0),
             (lhs, groups) ->
                 GroupSampler.collectGroups(
-                    session, sample.listTableIndexes(), memoryBytes, lhs, groups),
-            (columnIndex, positions) ->
-                new RowReader(session)
-                    .readAvailableValues(
-                        columnIndex,
-                        Arrays.stream(positions).mapToObj(SampleGroups.Rows::locateRow).toList()));
+                    session, sample.listTableIndexes(), memoryBytes, lhs, groups));
     List<ColumnStatistics> columns =
         IdSpacings.measureMissingSpacings(
             session, sample, describeColumns(session, shape -> shape));

@@ -1,9 +1,7 @@
 package dev.keymine.engine.rule.protocol;
 
 import dev.keymine.common.Hashes;
-import dev.keymine.engine.encoding.SplitIds;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.rpc.Request;
 import java.util.List;
 
@@ -35,21 +33,8 @@ public record SampleGroups(
     }
   }
 
-  /**
-   * {@code codes[c][i]} is the code of row {@code i} in the c-th requested column.
-   *
-   * @param positions consecutive for consecutive rows of a file; empty unless {@code rate} is 0
-   */
-  public record Rows(double[] draws, long[][] codes, long[] positions) {
-    public static long computePosition(int splitId, long rowIndex) {
-      return ((long) SplitIds.getShardIndex(splitId) << Integer.SIZE) + rowIndex;
-    }
-
-    public static FindRows.RowId locateRow(long position) {
-      return new FindRows.RowId(
-          (int) (position >>> Integer.SIZE), Integer.toUnsignedLong((int) position));
-    }
-  }
+  /** {@code codes[c][i]} is the code of row {@code i} in the c-th requested column. */
+  public record Rows(double[] draws, long[][] codes) {}
 
   /**
    * Asks how many rows have each of {@code codes[c]} in the column {@code columnIndexes[c]}. The

@@ -39,14 +39,13 @@ public record SampleOperators(WorkerContext context, ShuffleOperators shuffles) 
             chunks.size(),
             i -> {
               long seed = Objects.requireNonNull(seeds.get(chunks.get(i).splitId()));
-              samples[i] = sampleChunk(request, indexes, chunks.get(i), seed, firstRows[i]);
+              samples[i] = sampleChunk(request, indexes, chunks.get(i), seed + firstRows[i]);
             });
     return Arrays.stream(samples).filter(rows -> rows.draws().length > 0).toList();
   }
 
   private static SampleGroups.Rows sampleChunk(
-      SampleGroups request, List<LongIndex> indexes, Chunk chunk, long seed, long firstRow) {
-    long firstSeed = seed + firstRow;
+      SampleGroups request, List<LongIndex> indexes, Chunk chunk, long firstSeed) {
     boolean[] selected = new boolean[chunk.getRowCount()];
     long[] codes = new long[indexes.isEmpty() ? 0 : selected.length];
     for (int i = 0; i < indexes.size(); i++) {
@@ -64,10 +63,7 @@ public record SampleOperators(WorkerContext context, ShuffleOperators shuffles) 
     }
     double[] draws = new double[rows.length];
     Arrays.setAll(draws, i -> computeDraw(firstSeed + rows[i]));
-    long[] positions = new long[request.rate() == 0 ? rows.length : 0];
-    Arrays.setAll(
-        positions, i -> SampleGroups.Rows.computePosition(chunk.splitId(), firstRow + rows[i]));
-    return new SampleGroups.Rows(draws, gathered, positions);
+    return new SampleGroups.Rows(draws, gathered);
   }
 
   private static void readFoldedCodes(Chunk chunk, int[] columnIndexes, long[] codes) {
