@@ -65,4 +65,6 @@ The tester of workers had also shown that a stage's only task was never raced: w
 
 **Cost.** A thread for each driver, and a request to each of its workers every 5 s. While an only task has run for over 3 s beside an idle worker, both compute for 30 ms every 3 s.
 
-**What remains.** A driver stays on a slow disk, and so does the running encoding of a shared file. A narrow shuffle with one reducer is not raced.
+**A tester of the fix** found that an only task never left its second reducer: the limit of one reducer was lifted only while the stage had had one. It is now lifted whenever it is one; see `movesASearchOfResidentRowsOffASlowReducer` with two slow workers.
+
+**What remains.** A gathered table with one gatherer is not raced, and a slow reducer is missed if the worker that it is compared with is slow too. A driver stays on a slow disk, and so does the running encoding of a shared file. A narrow shuffle with one reducer is not raced.

@@ -12,4 +12,6 @@
 
 **Test.** `TableCopiesTest`, until now an expected failure. In the tester's script, all rows have copies, and the job survives the loss.
 
+**A tester of the fix** found that an approximate search still had the fault, since `RuleJob` built its own specification without that time. `AvoidedWorkerTest.copiesTheRowsOfAnApproximateSearchWhoseEarlierDriversRanLong` shows it.
+
 **Cost.** Time in the queue after the first start counts too, so a preempted job may copy sooner.

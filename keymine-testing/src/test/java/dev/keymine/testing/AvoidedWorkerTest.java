@@ -3,6 +3,7 @@ package dev.keymine.testing;
 import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.JobStatistics;
@@ -13,12 +14,14 @@ import dev.keymine.api.result.RuleReport;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.ReleaseReport;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.rule.driver.RuleJob;
+import dev.keymine.engine.rule.protocol.SampleGroups;
 import dev.keymine.engine.runtime.ReadUsage;
 import dev.keymine.engine.runtime.RunSpeedTest;
 import dev.keymine.engine.search.DiscoveryJob;
@@ -113,11 +116,12 @@ class AvoidedWorkerTest {
     cluster.close();
   }
 
-  @Test
-  void movesASearchOfResidentRowsOffASlowReducer() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void movesASearchOfResidentRowsOffASlowReducer(int slowCount) throws IOException {
     startCluster(1, COPY_DELAY);
     blockOnSlowWorkers(
-        1,
+        slowCount,
         message ->
             message.request() instanceof ValidateRows
                 && cluster.getCounter("resident_searches") > 0);
@@ -218,6 +222,40 @@ class AvoidedWorkerTest {
             && !message.sourceId().equals(DRIVER_ID));
 
     assertThat(runSearch(WORKER_COUNT, 512).counters()).containsKey("copied_segments");
+  }
+
+  @Test
+  void copiesTheRowsOfAnApproximateSearchWhoseEarlierDriversRanLong() throws IOException {
+    startCluster(1, COPY_DELAY);
+    CompletableFuture<Boolean> hasCopy = new CompletableFuture<>();
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof SegmentProtocol.CopySegment) {
+        hasCopy.complete(true);
+      } else if (message.request() instanceof SampleGroups) {
+        var _ = Futures.await(hasCopy.copy());
+      }
+      return cluster.network.deliverMessage(message);
+    });
+
+    var _ =
+        RuleJob.runJob(
+            cluster.getContext(DRIVER_ID),
+            new JobSpecification(
+                FaultyCluster.createTag("job", 1),
+                snapshot,
+                JobOptions.DEFAULT.withTask(RuleTask.ofMaxError(new ErrorLimit("1"))),
+                /* remainingMillis= */ 0,
+                64 << 20,
+                List.of(),
+                /* savesBaseline= */ false,
+                List.of(),
+                /* elapsedMillis= */ COPY_DELAY.toMillis()),
+            new RecordingListener(),
+            SearchConfig.DEFAULT,
+            RuleJob.RowOutput.NONE,
+            /* waitsForShards= */ true);
+
+    assertThat(hasCopy).isCompleted();
   }
 
   private void startCluster(int replicaCount, Duration copyDelay) throws IOException {

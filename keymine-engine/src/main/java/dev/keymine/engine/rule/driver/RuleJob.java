@@ -90,12 +90,15 @@ public final class RuleJob implements JobKind<RuleOutcome> {
     return JobDriver.runJob(
         context,
         new JobSpecification(
-                specification.tag(),
-                snapshots.own(),
-                sessionOptions,
-                specification.remainingMillis(),
-                specification.driverMemoryBytes())
-            .withReferencedSnapshots(snapshots.referenced()),
+            specification.tag(),
+            snapshots.own(),
+            sessionOptions,
+            specification.remainingMillis(),
+            specification.driverMemoryBytes(),
+            List.of(),
+            /* savesBaseline= */ false,
+            snapshots.referenced(),
+            specification.elapsedMillis()),
         listener,
         config,
         new RuleJob(rowOutput, waitsForShards, options.nullsDistinct()));

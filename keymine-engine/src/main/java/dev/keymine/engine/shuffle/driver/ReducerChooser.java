@@ -48,11 +48,14 @@ final class ReducerChooser {
     return chooseReducer(minTaskBytes, maxMemberCount, filter);
   }
 
-  /** Returns a worker without a task. {@code mayAddMember} lifts the stage's limit of reducers. */
+  /**
+   * Returns a worker without a task. {@code mayAddMember} lifts the stage's limit of reducers, as
+   * does a limit of one.
+   */
   @Nullable Reducer chooseIdleReducer(double minTaskBytes, boolean mayAddMember) {
     return chooseReducer(
         minTaskBytes,
-        mayAddMember ? Integer.MAX_VALUE : maxMemberCount,
+        mayAddMember || maxMemberCount == 1 ? Integer.MAX_VALUE : maxMemberCount,
         reducer -> reducer.getTaskCount() == 0);
   }
 

@@ -305,9 +305,7 @@ final class StagePass<R> {
           || nowNanos - attempt.startNanos < allowedNanos) {
         continue;
       }
-      Reducer reducer =
-          chooser.chooseIdleReducer(
-              attempt.task.bytes(), attempt.raced || chooser.countMembers() == 1);
+      Reducer reducer = chooser.chooseIdleReducer(attempt.task.bytes(), attempt.raced);
       if (reducer == null) {
         return;
       }
