@@ -11,7 +11,7 @@ Found by an independent tester of the database connector.
 
 ## Fix
 
-**Search path.** The count and the `COPY` run with `pg_catalog`, the user's path and the table's schema. Each of their names has an exact match in `pg_catalog`.
+**Search path.** The count and the `COPY` run with `pg_catalog`, the user's path and the table's schema. Each of their names was thought to have an exact match in `pg_catalog`; one had not ([W154](bug-w154-user-function-replaces-values.md)).
 Rejected: that path for the whole session. The queries of the catalog call polymorphic functions, which a function in `public` would override.
 
 **Autovacuum.** After a failed attempt, each shard looks in `pg_locks` for `SHARE UPDATE EXCLUSIVE`. If one has it, the next attempt first takes that mode on all shards, and only then `SHARE`.

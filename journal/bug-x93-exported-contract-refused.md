@@ -13,3 +13,17 @@
 **Cost.** None. A report of an earlier release lacks the declaration.
 
 **Left.** A check refuses a column that mixes times with and without a zone even under `text`, and names the type that reads both.
+
+## A database's special values
+
+**Found by** an independent tester of the database fixes. `check` refused the contract that `foreign-keys` had exported for a `date` column with `infinity`.
+
+**Cause.** Only the search kept special values. A check parsed each value in the type that the snapshot declares.
+
+**Fix.** Joins and checks compare `infinity`, NaN and MySQL's invalid dates as the search does.
+
+**Rejected.** Keeping every value that the type cannot parse. A year of five digits is such text beside `infinity`, and a number in a column without it, so equal dates would be silent orphans. A check still refuses that column.
+
+**Test.** `PostgresEqualityTest.exportsAForeignKeyContractThatAcceptsASpecialValue`.
+
+**Cost.** A regular expression for each special value.

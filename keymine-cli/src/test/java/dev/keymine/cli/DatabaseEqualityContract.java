@@ -44,7 +44,7 @@ abstract class DatabaseEqualityContract {
   DatabaseShards shards;
   private final Product product = getProduct();
   private int tableCount;
-  private Path directory;
+  Path directory;
 
   abstract Product getProduct();
 

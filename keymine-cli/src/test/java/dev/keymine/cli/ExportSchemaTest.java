@@ -109,6 +109,26 @@ class ExportSchemaTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "X93", message = "only one side has a time zone")
+  void exportsAContractThatAcceptsOneTimeWithAZone() throws SQLException, IOException {
+    String time = "TIMESTAMP '2027-01-01' + INTERVAL (range % 300) HOUR";
+    Path shifts =
+        writeTable("shifts.parquet", "SELECT " + time + " AS shift_start FROM range(300)");
+    Path scans =
+        writeTable(
+            "scans.csv",
+            "SELECT ("
+                + time
+                + ")::text AS shift_start FROM range(3000) UNION ALL SELECT '2027-01-01T00:00:00Z'");
+    String contract = runExport("foreign-keys", scans, shifts, "--format=contract");
+    assertThat(contract).contains("references");
+    Path file = Files.writeString(directory.resolve("scans.yml"), contract);
+
+    assertThat(runExport("check", scans, "--contract", file, "--table", "shifts=" + shifts))
+        .contains("Passed: 1 rule");
+  }
+
+  @Test
   void exportsAContractThatAcceptsUnreadableTextInAReferencedTuple()
       throws SQLException, IOException {
     String query = "SELECT range // 4 AS order_id, range % 4 AS line_number FROM range(2000)";

@@ -7,6 +7,8 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import dev.keymine.testsupport.DatabaseServer;
 import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -30,6 +32,7 @@ class PostgresEqualityTest extends DatabaseEqualityContract {
     return """
     CREATE EXTENSION citext;
     CREATE TYPE mood AS ENUM ('low', 'Low', '', 'a "b", c', 'high');
+    CREATE DOMAIN known_mood AS mood;
     CREATE TYPE pair AS (a int, b int);
         CREATE DOMAIN amount AS numeric(6, 2);
     CREATE DOMAIN price AS amount;
@@ -97,6 +100,7 @@ class PostgresEqualityTest extends DatabaseEqualityContract {
             "uuid",
             "'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'|'A0EEBC999C0B4EF8BB6D6BB9BD380A11'|'00000000-0000-0000-0000-000000000000'"),
         arguments("mood", "'low'|'Low'|''|'a \"b\", c'"),
+        arguments("known_mood", "'low'|'Low'"),
         arguments("inet", "'10.0.0.1'|'10.0.0.1/32'|'10.0.0.1/8'|'::1'|'0:0::1'|'::ffff:10.0.0.1'"),
         arguments("cidr", "'10/8'|'10.0.0.0/8'|'10.0.0.0/16'"),
         arguments("macaddr", "'08:00:2b:01:02:03'|'0800.2B01.0203'|'08:00:2b:01:02:04'"),
@@ -340,6 +344,9 @@ class PostgresEqualityTest extends DatabaseEqualityContract {
           timestamptz[] | '{2027-01-02 03:00Z}' | '{2027-01-02 04:00Z}' | TimeZone = 'Asia/Tokyo'
           daterange     | '[2027-01-02,)'       | '[2027-02-01,)'       | DateStyle = 'SQL, DMY'
           interval[]    | '{-1 day +2 hours}'   | '{-1 day -2 hours}'   | IntervalStyle = sql_standard
+          timestamptz   | '294276-12-31 12:00Z' | '294276-12-31 03:00Z' | TimeZone = 'Asia/Tokyo'
+          interval      | '2147483647 mon 40 d' | '2147483647 mon 39 d' | IntervalStyle = sql_standard
+          known_mood    | 'low'                 | 'high'                | enable_seqscan = off
           bytea[]       | '{a}'                 | '{A}'                 | bytea_output = escape
           """)
   void deletesOnlyAnUnchangedValueWhoseTextDependsOnTheSession(
@@ -437,5 +444,115 @@ class PostgresEqualityTest extends DatabaseEqualityContract {
             CommandResult.runCommand(Map.of(), "profile", url, "--exclude-columns", "v")
                 .assertSuccess())
         .contains("2 rows");
+  }
+
+  @Test
+  void callsNoFunctionOrCastOfAUser() throws SQLException {
+    String url =
+        createDatabase(
+            "overridden",
+            "WIN1252",
+            """
+            CREATE TYPE grade AS ENUM ('a', 'b');
+            CREATE TABLE t (code text, grade grade, weight numeric); INSERT INTO t VALUES ('a', 'a', 1), ('b', 'b', 2);
+            CREATE FUNCTION convert_to(text, text) RETURNS bytea LANGUAGE sql AS $$SELECT 'x'::bytea$$;
+            CREATE FUNCTION format_grade(grade) RETURNS text LANGUAGE sql AS $$SELECT 'x'$$;
+            CREATE CAST (grade AS text) WITH FUNCTION format_grade
+            """);
+    for (String column : List.of("code", "grade", "weight")) {
+      assertThat(
+              parseGroups(
+                  CommandResult.runCommand(
+                      Map.of(), "violations", url + "?table=t", "--lhs", column)))
+          .as(column)
+          .isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LATIN1,  fc,   fc,   is not ASCII",
+    "LATIN1,  c3bc, c3bc, is not ASCII",
+    "WIN1252, 75,   75,",
+    "UTF8,    c3bc, fc,   is not UTF-8",
+    "UTF8,    c3bc, c3bc,"
+  })
+  void comparesUndeclaredTextWithAnotherEncodingOnlyIfItIsUnambiguous(
+      String encoding, String hexText, String undeclaredHexText, String expectedError)
+      throws SQLException {
+    String table = "CREATE TABLE t AS SELECT %d AS id, convert_from('\\x4d%s', 'SQL_ASCII') AS v";
+    String name = encoding + undeclaredHexText;
+    String declared = createDatabase(name, encoding, table.formatted(0, hexText)) + "?table=t";
+    String undeclared =
+        createDatabase(name + "_ascii", "SQL_ASCII", table.formatted(1, undeclaredHexText))
+            + "?table=t";
+
+    CommandResult listing =
+        CommandResult.runCommand(Map.of(), "violations", declared, undeclared, "--lhs", "v");
+
+    if (expectedError == null) {
+      assertThat(parseGroups(listing)).hasSize(1);
+    } else {
+      assertThat(listing.error()).contains("'v'", expectedError, encoding);
+      CommandResult.runCommand(Map.of(), "profile", declared, undeclared, "--exclude-columns", "v")
+          .assertSuccess();
+    }
+  }
+
+  @Test
+  void deletesByAsciiNamesOutsideUtf8() throws IOException, SQLException {
+    String url =
+        createDatabase(
+            "named",
+            "LATIN1",
+            """
+            CREATE TYPE size AS ENUM ('groß', 'klein'); CREATE DOMAIN known_size AS size;
+            CREATE TABLE "Maße" (id known_size PRIMARY KEY, code int, "grö\\ß""e" int);
+            INSERT INTO "Maße" VALUES ('groß', 7, 1), ('klein', 7, 1)
+            """);
+    String script = writeStatements(List.of(url), "Maße", "code");
+    assertThat(script).isASCII();
+    try (Connection connection = shards.getServer(0).connect("named");
+        Statement statement = connection.createStatement()) {
+      assertThat(statement.executeUpdate(script)).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"date, date '2027-01-01' + n, infinity", "numeric, n * 1.5, NaN"})
+  void exportsAForeignKeyContractThatAcceptsASpecialValue(
+      String type, String expression, String special) throws IOException {
+    DatabaseServer server = shards.getServer(0);
+    server.execute(
+        """
+        CREATE TABLE %1$s_keys AS SELECT %2$s AS v FROM generate_series(0, 299) n UNION ALL SELECT '%3$s';
+        CREATE TABLE %1$s_facts AS SELECT row_number() OVER () + 5000 AS id, v FROM %1$s_keys, generate_series(1, 9)
+        """
+            .formatted(type, expression, special));
+    String facts = server.getUrl() + "?table=" + type + "_facts";
+    String keys = server.getUrl() + "?table=" + type + "_keys";
+    String contract =
+        CommandResult.runCommand(Map.of(), "foreign-keys", facts, keys, "--format=contract")
+            .assertSuccess();
+    assertThat(contract).contains("references");
+    Path file = Files.writeString(directory.resolve("contract.yml"), contract);
+    Object[] check = {"check", facts, "--contract", file, "--table", type + "_keys=" + keys};
+
+    assertThat(CommandResult.runCommand(Map.of(), check).assertSuccess()).contains("Passed");
+    server.execute("DELETE FROM %s_keys WHERE v = '%s'".formatted(type, special));
+    assertThat(CommandResult.runCommand(Map.of(), check).exitStatus()).isEqualTo(4);
+  }
+
+  /** Returns the URL of a new database on the first server. */
+  private String createDatabase(String name, String encoding, String sql) throws SQLException {
+    DatabaseServer server = shards.getServer(0);
+    server.execute(
+        "CREATE DATABASE \"%s\" ENCODING '%s' LOCALE 'C' TEMPLATE template0"
+            .formatted(name, encoding));
+    try (Connection connection = server.connect(name);
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+    return server.getUrl().replace(DatabaseServer.DATABASE, name);
   }
 }

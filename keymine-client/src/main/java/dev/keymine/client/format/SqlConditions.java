@@ -25,8 +25,48 @@ import org.jspecify.annotations.Nullable;
  * @param encoding see {@link Position#encoding}
  */
 record SqlConditions(DatabaseUrl.Dialect dialect, @Nullable String encoding) {
+  private static final BigDecimal SECONDS_PER_DAY = BigDecimal.valueOf(86_400);
   private static final BigDecimal SECONDS_PER_MONTH = BigDecimal.valueOf(30 * 86_400);
+  private static final Pattern QUOTED_NAME = Pattern.compile("(?:\"[^\"]*+\")++");
   private static final Pattern YEAR = Pattern.compile("([+-]?\\d+)(-.*)");
+
+  /**
+   * Returns the operand of {@link #formatEquality} for a column of the table {@code alias}. No
+   * operator of PostgreSQL accepts a domain over an enum, which is spooled as text. CASE converts
+   * it to its base type, and the planner removes the CASE before it chooses an index.
+   */
+  String formatColumn(String alias, String name, ColumnForm form) {
+    String column = alias + "." + escapeNames(dialect.quoteIdentifier(name));
+    return dialect == DatabaseUrl.Dialect.POSTGRESQL
+            && form.kind() == Kind.TEXT
+            && form.match() == Match.VALUE
+        ? "CASE WHEN TRUE THEN " + column + " END"
+        : column;
+  }
+
+  /**
+   * Writes the quoted names of {@code text} in ASCII, unless the database stores them in UTF-8. By
+   * default, a client's statements are read in the database's encoding.
+   */
+  String escapeNames(String text) {
+    return encoding == null
+            || encoding.equals("UTF8")
+            || encoding.equals(Position.UNDECLARED_ENCODING)
+        ? text
+        : QUOTED_NAME
+            .matcher(text)
+            .replaceAll(name -> Matcher.quoteReplacement(escapeName(name.group())));
+  }
+
+  private static String escapeName(String name) {
+    return isPlain(name)
+        ? name
+        : name.codePoints()
+            .mapToObj(Character::toString)
+            .map(character ->
+                isPlain(character) ? character : "\\+%06X".formatted(character.codePointAt(0)))
+            .collect(Collectors.joining("", "U&", ""));
+  }
 
   /**
    * Returns the condition for a raw {@code value} of {@code type}, which is text if the column has
@@ -80,7 +120,10 @@ record SqlConditions(DatabaseUrl.Dialect dialect, @Nullable String encoding) {
     String text =
         switch (kind) {
           case BINARY -> "\\x" + HexFormat.of().formatHex(value);
-          case DATE, TIMESTAMP, TIMESTAMP_UTC -> convertYear(RawValues.formatValue(type, value));
+          case DATE, TIMESTAMP -> convertYear(RawValues.formatValue(type, value));
+          // The text of an instant beyond the range of the spooled type has no zone.
+          case TIMESTAMP_UTC ->
+              convertYear(RawValues.formatValue(type, value).replaceFirst("(?<=\\d)$", "Z"));
           case DURATION -> convertInterval(RawValues.formatValue(type, value));
           default ->
               kind == Kind.TEXT && Position.UNDECLARED_ENCODING.equals(encoding)
@@ -109,20 +152,26 @@ record SqlConditions(DatabaseUrl.Dialect dialect, @Nullable String encoding) {
     return isByte ? "\\x%02X".formatted(storedByte) : "\\U%08X".formatted(point);
   }
 
-  /** The seconds of an interval are limited, and 30 days equal a month. */
+  /** The months, the days and the seconds of an interval are limited, and 30 days equal a month. */
   private static String convertInterval(String text) {
     if (text.endsWith("infinity")) {
       return text;
     }
-    BigDecimal[] parts =
-        new BigDecimal(text.replace(" s", "")).divideAndRemainder(SECONDS_PER_MONTH);
-    return parts[0].signum() == 0
+    BigDecimal seconds = new BigDecimal(text.replace(" s", ""));
+    int months = countUnits(seconds, SECONDS_PER_MONTH);
+    seconds = seconds.subtract(SECONDS_PER_MONTH.multiply(BigDecimal.valueOf(months)));
+    int days = countUnits(seconds, SECONDS_PER_DAY);
+    seconds = seconds.subtract(SECONDS_PER_DAY.multiply(BigDecimal.valueOf(days)));
+    return months == 0
         ? text
-        : parts[0].toBigInteger()
-            + " months "
-            + (parts[1].signum() < 0 ? "" : "+")
-            + parts[1].toPlainString()
-            + " s";
+        : String.format(Locale.ROOT, "%d months %+d days %+f s", months, days, seconds);
+  }
+
+  private static int countUnits(BigDecimal seconds, BigDecimal unitSeconds) {
+    return Math.clamp(
+        seconds.divideToIntegralValue(unitSeconds).longValue(),
+        Integer.MIN_VALUE,
+        Integer.MAX_VALUE);
   }
 
   /** The year 0 of ISO 8601 is 1 BC. */

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The duplicates of a database table as DELETE statements, one on each line, which ends with the
@@ -92,27 +93,34 @@ public final class ViolationSql {
         target.dialect() == DatabaseUrl.Dialect.POSTGRESQL
             ? "DELETE FROM %1$s AS d WHERE %2$s AND (%4$s) IS NOT TRUE AND EXISTS (SELECT FROM %1$s AS k WHERE %3$s FOR SHARE);"
             : "DELETE d FROM %1$s AS d, %1$s AS k WHERE %2$s AND (%4$s) IS NOT TRUE AND %3$s;",
-        Objects.requireNonNull(target.tableNamesByShard().get(getShard(row))),
-        formatConditions("d.", row, /* onlyKey= */ false),
-        formatConditions("k.", twin, /* onlyKey= */ false),
-        formatConditions("d.", twin, /* onlyKey= */ true));
+        createConditions(row)
+            .escapeNames(Objects.requireNonNull(target.tableNamesByShard().get(getShard(row)))),
+        formatConditions("d", row, /* onlyKey= */ false),
+        formatConditions("k", twin, /* onlyKey= */ false),
+        formatConditions("d", twin, /* onlyKey= */ true));
   }
 
   private String describeRow(ViolationFile.Row row) {
-    return formatConditions("", row, /* onlyKey= */ true) + " in " + getShard(row);
+    return formatConditions(null, row, /* onlyKey= */ true) + " in " + getShard(row);
   }
 
-  private String formatConditions(String prefix, ViolationFile.Row row, boolean onlyKey) {
+  private SqlConditions createConditions(ViolationFile.Row row) {
+    return new SqlConditions(target.dialect(), target.encodingsByShard().get(getShard(row)));
+  }
+
+  /** {@code alias} is null for a comment, which has the plain names. */
+  private String formatConditions(@Nullable String alias, ViolationFile.Row row, boolean onlyKey) {
     List<String> names = file.getHeader().columns();
-    SqlConditions conditions =
-        new SqlConditions(target.dialect(), target.encodingsByShard().get(getShard(row)));
+    SqlConditions conditions = createConditions(row);
     StringJoiner joined = new StringJoiner(" AND ");
     for (int i = 0; i < names.size(); i++) {
       boolean isKey = target.primaryKey().contains(names.get(i));
       if (isKey || !onlyKey) {
         joined.add(
             conditions.formatEquality(
-                prefix + target.dialect().quoteIdentifier(names.get(i)),
+                alias == null
+                    ? target.dialect().quoteIdentifier(names.get(i))
+                    : conditions.formatColumn(alias, names.get(i), target.columns().get(i)),
                 target.columns().get(i),
                 isKey,
                 file.getTypes().get(i),

@@ -108,17 +108,18 @@ record DatabaseSchemas(List<DatabaseUrl> urls, List<TableLayout> layouts) {
    */
   TableSchema createSchema(List<SpoolWriter.Summary> summaries) {
     Set<Integer> specialIndexes = new HashSet<>();
-    Set<Integer> keylessIndexes = new HashSet<>();
+    Map<Integer, String> reasonsByIndex = findAmbiguousText(summaries);
     for (SpoolWriter.Summary summary : summaries) {
       specialIndexes.addAll(summary.specialColumnIndexes());
-      keylessIndexes.addAll(summary.keylessColumnIndexes());
+      summary.keylessColumnIndexes().forEach(index -> reasonsByIndex.put(index, KEYLESS_REASON));
     }
     List<TableColumn> columns = new ArrayList<>();
     Map<String, String> declaredTypes = new TreeMap<>();
     Map<String, DatabaseType> databaseTypes = new TreeMap<>();
     for (TableLayout.Column column : listColumns()) {
-      if (keylessIndexes.contains(columns.size())) {
-        columns.add(new TableColumn(column.name(), column.type(), KEYLESS_REASON));
+      String reason = reasonsByIndex.get(columns.size());
+      if (reason != null) {
+        columns.add(new TableColumn(column.name(), column.type(), reason));
         continue;
       }
       boolean isSpecial = specialIndexes.contains(columns.size());
@@ -144,6 +145,29 @@ record DatabaseSchemas(List<DatabaseUrl> urls, List<TableLayout> layouts) {
     }
     return new TableSchema(
         columns, TableSchema.Format.SPOOL, null, Map.of(), declaredTypes, databaseTypes);
+  }
+
+  /**
+   * Returns, by column index, why text of an unknown encoding cannot be compared with that of
+   * another shard. Equal bytes and equal characters agree only for ASCII, and for UTF-8 beside
+   * UTF-8.
+   */
+  private Map<Integer, String> findAmbiguousText(List<SpoolWriter.Summary> summaries) {
+    Map<Integer, String> reasonsByIndex = new HashMap<>();
+    for (String encoding :
+        layouts.stream().map(TableLayout::encoding).filter(Objects::nonNull).distinct().toList()) {
+      if (!encoding.equals(DatabaseSource.Position.UNDECLARED_ENCODING)) {
+        boolean isUtf8 = encoding.equals("UTF8");
+        String reason =
+            "a shard with the encoding SQL_ASCII has text that is not %s, and another shard has the encoding %s, so it is unknown which of their values are equal"
+                .formatted(isUtf8 ? "UTF-8" : "ASCII", encoding);
+        for (SpoolWriter.Summary summary : summaries) {
+          (isUtf8 ? summary.nonUtf8ColumnIndexes() : summary.nonAsciiColumnIndexes())
+              .forEach(index -> reasonsByIndex.put(index, reason));
+        }
+      }
+    }
+    return reasonsByIndex;
   }
 
   /** Enums whose members differ between the shards have no common order. */

@@ -1,11 +1,16 @@
 package dev.keymine.engine.snapshot;
 
+import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.rpc.Transport;
 import dev.keymine.testsupport.Conditions;
 import dev.keymine.testsupport.DatabaseServer;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class MariaDbTableTest extends MySqlTableTest {
@@ -36,6 +41,33 @@ class MariaDbTableTest extends MySqlTableTest {
             () -> readCount.set(countRowReads(server) - initialReadCount));
     assertThat(createSnapshot(table, transport, Conditions.TIMEOUT).countRows()).isEqualTo(40);
     assertThat(readCount).hasValueLessThan(historyRowCount);
+  }
+
+  /** The lock request and its cancellation are delayed until the lock's session has expired. */
+  @Test
+  void repeatsAnAttemptWhoseSessionExpiresDuringTheLockRequest() throws IOException {
+    shards.createTable("stalled", 10, 3);
+    DatabaseServer server = shards.getServer(0);
+    AtomicBoolean hasExpired = new AtomicBoolean();
+    UnaryOperator<String> filter =
+        text -> {
+          if (text.contains("KILL QUERY ") && !hasExpired.get()) {
+            String query =
+                "SELECT count(*) FROM information_schema.processlist WHERE id = "
+                    + text.substring(text.lastIndexOf(' '));
+            waitUntil(() -> server.queryNumber(query) == 0);
+            hasExpired.set(true);
+          } else if (text.contains("LOCK TABLES `")) {
+            waitUntil(hasExpired::get);
+          }
+          return text;
+        };
+    try (StatementProxy proxy = new StatementProxy(server.getUrl(), filter)) {
+      assertWhole(
+          createSnapshot(List.of(proxy.getUrl(), shards.getServer(1).getUrl()), "stalled", null),
+          20);
+    }
+    assertThat(hasExpired).isTrue();
   }
 
   private static long countRowReads(DatabaseServer server) {

@@ -255,4 +255,29 @@ class PostgresTableTest extends DatabaseTableContract {
           .hasMessageContaining("row-level security");
     }
   }
+
+  @Test
+  void readsTheEnumLabelsOfTheSnapshot() throws IOException {
+    DatabaseServer server = shards.getServer(0);
+    server.execute(
+        """
+        CREATE TYPE status AS ENUM ('new', 'sent'); CREATE DOMAIN known_status AS status;
+        CREATE TABLE events (status known_status); INSERT INTO events VALUES ('sent'), ('sent')
+        """);
+    AtomicBoolean isRenamed = new AtomicBoolean();
+    UnaryOperator<String> filter =
+        text -> {
+          if (text.contains("COPY (") && !isRenamed.getAndSet(true)) {
+            server.execute("ALTER TYPE status RENAME VALUE 'sent' TO 'shipped'");
+          }
+          return text;
+        };
+    try (StatementProxy proxy = new StatementProxy(server.getUrl(), filter)) {
+      Snapshot snapshot = createSnapshot(List.of(proxy.getUrl()), "events", null);
+      assertThat(engine.explain(snapshot, List.of("status"), null, false).witness())
+          .map(row -> row.values().get("status"))
+          .containsExactly("sent", "sent");
+    }
+    assertThat(isRenamed).isTrue();
+  }
 }

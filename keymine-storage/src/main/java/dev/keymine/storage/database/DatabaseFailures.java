@@ -42,14 +42,16 @@ public final class DatabaseFailures {
         || MYSQL_CONNECTION_LIMITS.contains(failure.getErrorCode());
   }
 
+  static boolean isTransient(SQLException failure) {
+    return isConnectionLimit(failure)
+        || failure.getErrorCode() == MYSQL_IDLE_TIMEOUT
+        || (TRANSIENT_STATE.matcher(String.valueOf(failure.getSQLState())).matches()
+            && !(failure.getCause() instanceof UnknownHostException));
+  }
+
   static KeymineException translateFailure(DatabaseUrl url, SQLException failure) {
-    boolean isTransient =
-        isConnectionLimit(failure)
-            || failure.getErrorCode() == MYSQL_IDLE_TIMEOUT
-            || (TRANSIENT_STATE.matcher(String.valueOf(failure.getSQLState())).matches()
-                && !(failure.getCause() instanceof UnknownHostException));
     return new KeymineException(
-        isTransient ? ErrorCode.SHARD_UNAVAILABLE : ErrorCode.INVALID_INPUT,
+        isTransient(failure) ? ErrorCode.SHARD_UNAVAILABLE : ErrorCode.INVALID_INPUT,
         formatMessage(url, failure),
         failure);
   }

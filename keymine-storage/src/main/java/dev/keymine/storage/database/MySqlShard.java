@@ -32,6 +32,7 @@ final class MySqlShard extends DatabaseShard {
   private static final int LOCK_WAIT_TIMEOUT = 1205;
   private static final int DEADLOCK = 1213;
   private static final int QUERY_INTERRUPTED = 1317;
+  private static final int NO_SUCH_THREAD = 1094;
   private static final int PARSE_ERROR = 1064;
   private static final Set<Integer> ACCESS_DENIED = Set.of(1044, 1142, 1227);
 
@@ -341,7 +342,7 @@ final class MySqlShard extends DatabaseShard {
     try {
       while (!thread.join(timeout)) {
         isKilled = true;
-        execute(readers.getFirst(), "KILL QUERY " + lockerId);
+        cancelLockRequest(lockerId);
       }
     } catch (InterruptedException e) {
       thread.interrupt();
@@ -349,6 +350,17 @@ final class MySqlShard extends DatabaseShard {
       throw KeymineException.from(e);
     }
     return Futures.await(isLocked) && !isKilled;
+  }
+
+  /** The server has ended the lock's session if that was idle for {@link #LOCK_EXPIRY}. */
+  private void cancelLockRequest(String lockerId) throws SQLException {
+    try {
+      execute(readers.getFirst(), "KILL QUERY " + lockerId);
+    } catch (SQLException e) {
+      if (e.getErrorCode() != NO_SUCH_THREAD) {
+        throw e;
+      }
+    }
   }
 
   /** The request times out behind a replacement of the table that waits for an earlier lock. */
@@ -375,13 +387,14 @@ final class MySqlShard extends DatabaseShard {
         || Set.of(LOCK_WAIT_TIMEOUT, DEADLOCK, QUERY_INTERRUPTED).contains(failure.getErrorCode());
   }
 
+  /** A session that has expired before the request only voids the attempt. */
   private boolean requestLock(Connection locker) {
     try {
       execute(locker, "LOCK TABLES " + tableName + " READ");
       return true;
     } catch (SQLException e) {
       checkPrivilege(e, "LOCK TABLES");
-      if (!isLockTimeout(e)) {
+      if (!isLockTimeout(e) && !DatabaseFailures.isTransient(e)) {
         throw translateFailure(e);
       }
       return false;

@@ -47,6 +47,11 @@ final class PostgresCharset {
             .toArray(byte[][]::new));
   }
 
+  /** Returns whether the stored bytes are kept, since their encoding is unknown. */
+  boolean isUndeclared() {
+    return sequences == null;
+  }
+
   /** Returns a view of {@code source} if the text needs no conversion. */
   ByteBuffer convertText(byte[] source, int start, int length) {
     int end = start + length;

@@ -18,7 +18,10 @@ import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -29,11 +32,16 @@ import org.jspecify.annotations.Nullable;
  * the same representation exactly if GROUP BY has them in one group.
  *
  * @param expressions of the select list; two for {@link Encoding#KEYED_TEXT}
- * @param charset null unless the expressions give text in the server's encoding
+ * @param charset null unless the worker converts the column's text
+ * @param labelsByHash in UTF-8; empty except for {@link Encoding#ENUM_HASH}
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each row wraps a whole array.
 record PostgresColumn(
-    Column column, List<String> expressions, Encoding encoding, @Nullable PostgresCharset charset) {
+    Column column,
+    List<String> expressions,
+    Encoding encoding,
+    @Nullable PostgresCharset charset,
+    Map<Long, byte[]> labelsByHash) {
 
   private static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
 
@@ -67,6 +75,7 @@ record PostgresColumn(
           ELSE '' END AS family,
         (SELECT collname FROM pg_collation WHERE oid = collation_oid AND NOT collisdeterministic) AS inexact_collation,
         ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = type_oid ORDER BY enumsortorder) AS members,
+        ARRAY(SELECT hashoidextended(e.oid, 0) FROM pg_enum e WHERE enumtypid = type_oid ORDER BY enumsortorder) AS member_hashes,
         lower('ABCDEFGHIJKLMNOPQRSTUVWXYZ' COLLATE "default") = 'abcdefghijklmnopqrstuvwxyz' AS folds_ascii,
         (SELECT coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale', datctype::text)
           FROM pg_database d WHERE datname = current_database()) AS locale
@@ -85,6 +94,8 @@ record PostgresColumn(
     /** Its least and greatest fields stand for the infinities. */
     UNBOUNDED_INTERVAL,
     BYTES,
+    /** The hash of the member's OID, which no cast returns. */
+    ENUM_HASH,
     /** The text, and then its equality key. */
     KEYED_TEXT
   }
@@ -109,9 +120,14 @@ record PostgresColumn(
         ? this
         : new PostgresColumn(
             column,
-            expressions.stream().map(text -> "convert_to(" + text + ", 'SQL_ASCII')").toList(),
+            encoding == Encoding.ENUM_HASH
+                ? expressions
+                : expressions.stream()
+                    .map(text -> "pg_catalog.convert_to(" + text + ", 'SQL_ASCII')")
+                    .toList(),
             encoding,
-            newCharset);
+            newCharset,
+            labelsByHash);
   }
 
   private static PostgresColumn describeColumn(
@@ -159,9 +175,10 @@ record PostgresColumn(
       case "macaddr8" -> selectAsText(text.withFamily(Family.MACADDR8));
       case "bit", "varbit" -> selectAsText(text.withFamily(Family.BITS));
       case "enum" ->
-          selectAsText(
-              text.withFamily(Family.TEXT)
-                  .withMembers(List.of((String[]) row.getArray("members").getArray())));
+          selectEnum(
+              text.withFamily(Family.TEXT),
+              List.of((String[]) row.getArray("members").getArray()),
+              List.of((Long[]) row.getArray("member_hashes").getArray()));
       case "citext" ->
           select(
               text.withDatabaseType(
@@ -171,10 +188,30 @@ record PostgresColumn(
                           row.getBoolean("folds_ascii"),
                           /* trimsKeys= */ false))),
               DataType.TEXT,
-              "%s::text;lower(%s::text COLLATE \"default\")",
+              "%s::text;pg_catalog.lower(%s::text COLLATE \"default\")",
               Encoding.KEYED_TEXT);
       default -> selectAsText(Column.ofUnsupported(name, sqlType, "type " + sqlType));
     };
+  }
+
+  /**
+   * The server's text of an enum is its latest label, or the result of a user's cast, whereas
+   * {@code labels} are those of the snapshot. CASE converts a domain to its base type.
+   */
+  private static PostgresColumn selectEnum(Column text, List<String> labels, List<Long> hashes) {
+    Map<Long, byte[]> labelsByHash = new HashMap<>();
+    for (int i = 0; i < labels.size(); i++) {
+      labelsByHash.put(hashes.get(i), labels.get(i).getBytes(StandardCharsets.UTF_8));
+    }
+    if (labelsByHash.size() < labels.size()) {
+      return selectAsText(
+          Column.ofUnsupported(text.name(), text.sqlType(), "type " + text.sqlType()));
+    }
+    String expression =
+        "pg_catalog.hashenumextended(CASE WHEN TRUE THEN %s END, 0)"
+            .formatted(PostgresShard.quoteIdentifier(text.name()));
+    return new PostgresColumn(
+        text.withMembers(labels), List.of(expression), Encoding.ENUM_HASH, null, labelsByHash);
   }
 
   /** Without a fixed scale, a number is its text without trailing zeros. */
@@ -186,7 +223,7 @@ record PostgresColumn(
       return select(
           text.withDatabaseType(DatabaseType.ofValues("decimal")),
           DataType.TEXT,
-          "trim_scale(%s::numeric)::text",
+          "pg_catalog.trim_scale(%s::numeric)::text",
           Encoding.BYTES);
     }
     DataType type = new DataType(Kind.DECIMAL, precision, scale);
@@ -208,7 +245,8 @@ record PostgresColumn(
             .map(template -> String.format(template, PostgresShard.quoteIdentifier(column.name())))
             .toList(),
         encoding,
-        null);
+        null,
+        Map.of());
   }
 
   /** Moves the next value of {@code row} to the column {@code index} of {@code writer}. */
@@ -262,8 +300,20 @@ record PostgresColumn(
       case INTERVAL, UNBOUNDED_INTERVAL -> convertInterval(row, start, index, writer);
       case BYTES, KEYED_TEXT -> {
         ByteBuffer value = decodeBytes(row, start, length);
-        writer.addBytes(index, value.array(), value.position(), value.remaining());
+        addBytes(value.array(), value.position(), value.remaining(), index, writer);
       }
+      case ENUM_HASH -> {
+        byte[] label =
+            Objects.requireNonNull(labelsByHash.get(BigEndian.getLong(row.array(), start)));
+        addBytes(label, 0, label.length, index, writer);
+      }
+    }
+  }
+
+  private void addBytes(byte[] source, int start, int length, int index, SpoolWriter writer) {
+    writer.addBytes(index, source, start, length);
+    if (charset != null && charset.isUndeclared()) {
+      writer.markUndeclaredText(index, source, start, length);
     }
   }
 

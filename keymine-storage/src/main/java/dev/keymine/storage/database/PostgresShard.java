@@ -205,8 +205,9 @@ final class PostgresShard extends DatabaseShard {
 
   /**
    * The planner parses the bodies of the SQL functions in the table's indexes, constraints and
-   * statistics. Each name of the later statements has an exact match in {@code pg_catalog}, which
-   * no other schema can override.
+   * statistics. The later statements must qualify each function, since a closer match in another
+   * schema would replace it. Their types and collations, and their operators on {@code oid} and
+   * {@code tid}, are exact matches in {@code pg_catalog}.
    */
   private void extendSearchPath(Connection reader) throws SQLException {
     execute(reader, "SET LOCAL search_path = pg_catalog, " + userSearchPath);
@@ -408,7 +409,7 @@ final class PostgresShard extends DatabaseShard {
     long[] values =
         queryRows(
                 connection,
-                "SELECT count(*), ?::regclass::oid " + source,
+                "SELECT pg_catalog.count(*), ?::regclass::oid " + source,
                 row -> new long[] {row.getLong(1), row.getLong(2)},
                 tableName)
             .getFirst();

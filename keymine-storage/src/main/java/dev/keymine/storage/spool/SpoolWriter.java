@@ -5,6 +5,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.spi.DataType;
 import io.airlift.compress.v3.lz4.Lz4JavaCompressor;
 import java.io.ByteArrayOutputStream;
@@ -54,6 +55,8 @@ public final class SpoolWriter {
   private final boolean[] hasPadding;
   private final Set<Integer> specialColumnIndexes = new TreeSet<>();
   private final Set<Integer> keylessColumnIndexes = new TreeSet<>();
+  private final Set<Integer> nonAsciiColumnIndexes = new TreeSet<>();
+  private final Set<Integer> nonUtf8ColumnIndexes = new TreeSet<>();
   private final RowHashes rowHashes = new RowHashes();
   private final Checksum checksum = new Checksum();
   private final Lz4JavaCompressor compressor = new Lz4JavaCompressor();
@@ -63,12 +66,19 @@ public final class SpoolWriter {
   private int blockRowCount;
   private long blockBytes;
 
-  /** What a finished spool has. */
+  /**
+   * What a finished spool has.
+   *
+   * @param nonAsciiColumnIndexes as found by {@link #markUndeclaredText}
+   * @param nonUtf8ColumnIndexes likewise
+   */
   public record Summary(
       long rowCount,
       String checksum,
       Set<Integer> specialColumnIndexes,
       Set<Integer> keylessColumnIndexes,
+      Set<Integer> nonAsciiColumnIndexes,
+      Set<Integer> nonUtf8ColumnIndexes,
       RowHashes.Summary rowHashes) {}
 
   /** Gives access to its bytes without a copy. */
@@ -163,6 +173,21 @@ public final class SpoolWriter {
     specialColumnIndexes.add(columnIndex);
   }
 
+  /** Records whether an added text, whose encoding is unknown, is not ASCII or not UTF-8. */
+  public void markUndeclaredText(int columnIndex, byte[] source, int start, int length) {
+    int end = start + length;
+    int position = start;
+    while (position < end && source[position] >= 0) {
+      position++;
+    }
+    if (position < end && !nonUtf8ColumnIndexes.contains(columnIndex)) {
+      nonAsciiColumnIndexes.add(columnIndex);
+      if (!RawValues.isUtf8(Arrays.copyOfRange(source, position, end))) {
+        nonUtf8ColumnIndexes.add(columnIndex);
+      }
+    }
+  }
+
   /** Replaces {@link #addEqualityKey} if the key is unknown. The column cannot be compared then. */
   public void omitEqualityKey(int columnIndex) {
     keylessColumnIndexes.add(columnIndex);
@@ -197,6 +222,8 @@ public final class SpoolWriter {
         checksum.formatValue(),
         specialColumnIndexes,
         keylessColumnIndexes,
+        nonAsciiColumnIndexes,
+        nonUtf8ColumnIndexes,
         rowHashes.createSummary());
   }
 

@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +30,19 @@ final class ValueConverter {
   /** A sign, a point and 20 digits. */
   private static final int MAX_DECIMAL_LENGTH = 22;
 
+  /**
+   * The special values that no column of times stores as a number, unlike a year of five digits.
+   * The dates are MySQL's invalid ones.
+   */
+  private static final Pattern NON_NUMERIC_VALUE =
+      Pattern.compile("-?[Ii]nfinity|NaN|\\d{4}-\\d\\d-\\d\\d.*");
+
   private final ComparedColumn column;
   private final DataType type;
   private final ValueDomain domain;
   private final JoinKey.InvalidText invalidText;
 
-  /** A search compares every column, also one with a database's {@code infinity}. */
-  private final boolean keepsSpecialValues;
+  private final boolean hasSpooledType;
 
   private final byte[] digits = new byte[MAX_DECIMAL_LENGTH + Words.PADDING_BYTES];
 
@@ -44,7 +51,7 @@ final class ValueConverter {
     type = column.getType();
     this.domain = domain;
     this.invalidText = invalidText;
-    keepsSpecialValues = invalidText != JoinKey.InvalidText.CHECK && column.hasSpooledType();
+    hasSpooledType = column.hasSpooledType();
   }
 
   /** Returns the canonical values, which may be in {@code buffer}. */
@@ -105,10 +112,22 @@ final class ValueConverter {
       appendBytes(column.convertToText(value), buffer);
     } else {
       BigDecimal number =
-          keepsSpecialValues ? column.findDeclaredValue(value) : column.parseDeclaredValue(value);
+          hasSpooledType ? parseSpooledValue(value) : column.parseDeclaredValue(value);
       appendString(
           number == null ? convertSpecialValue(value) : ValueDomain.formatNumber(number), buffer);
     }
+  }
+
+  /**
+   * Returns null for a special value. A search accepts each one, since it compares every column.
+   */
+  private @Nullable BigDecimal parseSpooledValue(byte[] value) {
+    BigDecimal number = column.findDeclaredValue(value);
+    return number != null
+            || invalidText != JoinKey.InvalidText.CHECK
+            || NON_NUMERIC_VALUE.matcher(new String(value, StandardCharsets.ISO_8859_1)).matches()
+        ? number
+        : column.parseDeclaredValue(value);
   }
 
   /** NaN and the infinities equal those of floating point, and a date equals its midnight. */

@@ -1,4 +1,4 @@
-# A PostgreSQL shard kept its snapshot when another shard's lock had expired
+# W153: a PostgreSQL shard kept its snapshot when another shard's lock had expired
 
 Found by reading the code during the fix of X87. A row that moved between two attempts was missing from a snapshot "at one point in time": 39 rows of 40.
 
