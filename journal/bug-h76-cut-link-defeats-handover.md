@@ -24,3 +24,6 @@ A copy from a draining worker that has run for 3 s has its link probed. If that 
 `AvoidedWorkerTest.handsOverTheRowsOfAHolderThatOnlyTheDriverReaches` has the second case. In the tester's script, the holder leaves after 13 s, and the job goes on.
 
 **Cost.** A driver whose ping takes over 3 s under load moves needlessly, and repeats the work since its checkpoint.
+
+**A tester of the fix** stalled a leaving holder for 3.5 s at a time. With the first timeout of 3 s, three drivers were moved and their copies cancelled, and the handover was lost in 4 of 4 runs that the earlier build completed.
+The timeout is now 5 s, the default after which the leader itself gives a silent worker up. A cut is noticed 2 s later for each probe. Only the tester's script shows this, since a test would depend on a margin of a second.

@@ -23,4 +23,6 @@ Of 60 further tables of distinct attendees (sorted by each column, partitioned, 
 **Cost.** A batch that was sent again under new ids gets only its count, and its key is not among the `nearly_unique_columns` of the summary. A profile without the id column calls it duplicates.
 If such a batch has over 256 rows and breaks several keys, each takes its own count, where one served all.
 
-**Left.** An ascending id in the form of a time, such as 1400000001, is taken for a time, since the epoch time of a load has the same values (`HeuristicMissTest`).
+**An id in the form of a time,** such as 1400000001 or a Snowflake id, was taken for a time if it ascended. The epoch time of a load has the same values, so both now get only their count (`HeuristicMissTest`).
+
+**Left.** An id that is a valid date and time without separators, such as 202701310001, is still a time.

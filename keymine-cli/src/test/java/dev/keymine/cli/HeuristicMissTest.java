@@ -151,7 +151,6 @@ class HeuristicMissTest {
 
   /** 30 bookings have a second attendee. */
   @Test
-  @ExpectedFailure(bug = "W157", message = "an id in the range of epoch times")
   void callsNoRowsDuplicatesThatDifferInAnIdInTheFormOfATime() throws IOException {
     Path attendees =
         writeTable(

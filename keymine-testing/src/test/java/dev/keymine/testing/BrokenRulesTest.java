@@ -79,7 +79,6 @@ class BrokenRulesTest {
   @CsvSource({
     "2, 2027-01-10 08:00:00, 2027-01-11 09:30:00",
     "600, 2027-01-10 08:00:00, 2027-01-11 09:30:00",
-    "600, 1799568000000, 1799659800000",
     "600, 20270110, 20270111",
     "2, 1.79900000025E9, 1.79990000025E9",
     "2, 2027-01-10 08:00:00 +0000 UTC, 2027-01-11 09:30:00 +0000 UTC"
@@ -96,6 +95,17 @@ class BrokenRulesTest {
         .filteredOn(group -> group.lhs().equals(List.of("c0")))
         .isNotEmpty()
         .noneMatch(Summary.DependencyGroup::accidental);
+  }
+
+  /** An id can have the same values. */
+  @Test
+  void statesTheCountOfRowsThatDifferOnlyInAnIntegerEpochTime() throws IOException {
+    List<List<String>> rows = createEntities(_ -> "1799568000000");
+    appendRows(rows, 600, 3, _ -> "1799659800000");
+
+    assertThat(formatSummary(profileTable(rows)))
+        .contains("WARNING: 600 rows repeat a value of the key (c0)")
+        .doesNotContain("are duplicates");
   }
 
   /** The count of one key's content decides the other too, unless it finds a different row. */

@@ -25,8 +25,11 @@ public final class LinkProber {
   /** Under load, and in a handshake, the transport itself waits for 20 s. */
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
 
-  /** For the links of a leaving worker, whose grace period must outlast several probes. */
-  static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+  /**
+   * For the links of a leaving worker, whose grace period must outlast several probes. A stall
+   * below the default silence timeout is no cut.
+   */
+  static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
 
   /** All links of 64 workers. Each probe may need a new connection. */
   private static final int MAX_FURTHER_LINK_COUNT = 4096;

@@ -93,8 +93,9 @@ final class ValueOrigins {
     } else if (heads.stream()
         .map(ValueOrigins::formatPlainly)
         .allMatch(ValueOrigins::isNumericTime)) {
-      List<String> numbers = texts.stream().map(ValueOrigins::formatPlainly).toList();
-      return areAscending(numbers) || numbers.stream().anyMatch(NUMERIC_TIME.asMatchPredicate())
+      return texts.stream()
+              .map(ValueOrigins::formatPlainly)
+              .anyMatch(NUMERIC_TIME.asMatchPredicate())
           ? Origin.TIME
           : Origin.POSSIBLE_TIME;
     }

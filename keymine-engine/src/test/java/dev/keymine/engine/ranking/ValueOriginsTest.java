@@ -34,8 +34,8 @@ class ValueOriginsTest {
           2-Jun-06                                 | TIME
           20270131;20270101                        | TIME
           1.79900000025E9;1.799000061E9            | TIME
-          1.799E12;1.799000060007E12               | TIME
-          1799000000;1799000061                    | TIME
+          1.799E12;1.799000060007E12               | POSSIBLE_TIME
+          1799000000;1799000061                    | POSSIBLE_TIME
           1400004000;1400000007;1400002000         | POSSIBLE_TIME
           12-03-14                                 | POSSIBLE_TIME
           2:10                                     | POSSIBLE_TIME

@@ -67,7 +67,7 @@ public final class CacheFile {
   @GuardedBy("this")
   private long reservedBytes;
 
-  /** Set from a failed read to a successful one. The retries between them delay no job. */
+  /** A file counts once: its retries delay no job, and may read some of its sectors. */
   private final AtomicBoolean hasReadError = new AtomicBoolean();
 
   /** The names of a published file. {@link #path} is one of them. */
@@ -251,7 +251,6 @@ public final class CacheFile {
         returnReader(reader);
       }
     }
-    hasReadError.compareAndSet(true, false);
     return data;
   }
 

@@ -33,7 +33,7 @@ enum ColumnContent {
         role == ColumnRole.SEQUENCE
             || origin == Origin.COUNTER
             || (role == ColumnRole.CODE && statistics.maxValueBytes() >= MIN_RANDOM_ID_BYTES);
-    if (origin == Origin.TIME || (isKey && isAssigned)) {
+    if (origin == Origin.TIME || (isKey && isAssigned && !judge.isTime(column))) {
       return GENERATED;
     }
     boolean mayBeNumericTime =
