@@ -23,3 +23,7 @@ The driver thus learns of all of that worker's objects together.
 ## Cost
 
 A request that gets no answer twice now fails, and a process resumes up to 5 s after the end of an outage.
+
+## Still open
+
+A tester of the fix found that a listing returns to the silent worker: `RowReader.callFirstCopy` asks the holder of the codes first for every batch. A listing of 2.4 million rows took 104 s instead of about 20. Sorting a worker last once it has failed a read should end that, and has not been tried.

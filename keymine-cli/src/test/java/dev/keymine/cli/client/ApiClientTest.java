@@ -382,6 +382,9 @@ class ApiClientTest {
                     refusalCount.incrementAndGet();
                     throw new KeymineException(ErrorCode.DISK_FULL, "The disk is full");
                   }
+                  if (method.getName().equals("findReply")) {
+                    return null;
+                  }
                   // The client polls /health if its transfer takes long.
                   return method.getName().equals("getNodeStatus")
                       ? new NodeStatus("coordinator-0", true, true, null, List.of(), null)

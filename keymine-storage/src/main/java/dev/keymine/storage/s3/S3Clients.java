@@ -82,6 +82,8 @@ final class S3Clients {
           health.recordFailure(startNanos, cause);
         }
       }
+    } else {
+      cause = "a request to this bucket has just failed, so retry in a few seconds: " + cause;
     }
     throw InputErrors.createUnavailable(path, new IOException(cause));
   }
