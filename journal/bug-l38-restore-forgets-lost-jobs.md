@@ -10,7 +10,7 @@
 
 **Rejected.** Restoring the job as `complete` without its file: the coordinators would look for that file without end. A list of ids in the settings: `job delete` could not clear it.
 
-**A tester of the fix found two gaps.** `prune --keep-last` deleted the restored job, since it retains no failed one; it now retains it as it does the lost job before the restore (`PruneLostResultTest.keepsALostJobAfterARestore`).
+**A tester of the fix found two gaps.** `prune --keep-last` deleted the restored job, since it retains no failed one; only `job delete` now removes it, since a limit by owner would not protect the job of an earlier backup, whose owner is unknown (`PruneLostResultTest.keepsALostJobAfterARestore`).
 And a backup of 0.5.0 has such a job only in its manifest, so a restore now adds a job with that id, of the admin and on the snapshot `unknown` (`BackupTest.namesALostResultThatOnlyTheManifestOfAnEarlierReleaseHas`).
 
 **Test.** `BackupTest.namesALostResultAgainAfterARestoreUntilItsJobIsDeleted`.

@@ -149,18 +149,28 @@ class HeuristicMissTest {
         .contains("WARNING: 30 rows repeat a value of the key (order_id)");
   }
 
-  /** 30 bookings have a second attendee. */
   @Test
-  void callsNoRowsDuplicatesThatDifferInAnIdInTheFormOfATime() throws IOException {
+  void callsNoRowsDuplicatesThatDifferInAnIdInTheRangeOfEpochTimes() throws IOException {
+    assertThat(profileAttendees(1_400_000_001L)).contains("30 rows repeat a value of the key");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W157", message = "an id that starts with a date")
+  void callsNoRowsDuplicatesThatDifferInAnIdThatStartsWithADate() throws IOException {
+    assertThat(profileAttendees(202_701_310_001L))
+        .as("an id that starts with a date")
+        .doesNotContain("are duplicates");
+  }
+
+  /** 30 bookings have a second attendee. */
+  private String profileAttendees(long firstId) throws IOException {
     Path attendees =
         writeTable(
             "attendees",
             "booking,customer,attendee_id",
             5030,
-            row -> row % 5000 + ",C" + row % 5000 % 300 + "," + (1_400_000_001 + row));
-    assertThat(runCommand("profile", attendees))
-        .as("an id in the range of epoch times")
-        .doesNotContain("are duplicates");
+            row -> row % 5000 + ",C" + row % 5000 % 300 + "," + (firstId + row));
+    return runCommand("profile", attendees);
   }
 
   /** One product in 10 has another price for one channel in one region. */

@@ -54,7 +54,7 @@ class PruneLostResultTest {
         ClusterFixture.start(restoredDirectory, /* coordinatorCount= */ 1)) {
       cluster.runCommand("backup", "restore", backup).assertSuccess();
 
-      CommandResult result = cluster.runCommand("prune", "--older-than", "1ms", "--keep-last", "1");
+      CommandResult result = cluster.runCommand("prune", "--older-than", "1ms", "--keep-last", "0");
 
       assertThat(result.assertSuccess()).doesNotContain(lostId);
     }

@@ -92,15 +92,16 @@ public final class PruneCommand extends ClientCommand {
     Map<String, Integer> countsByOwner = new HashMap<>();
     int jobCount = 0;
     for (JsonObject job : listJobs(client)) {
-      boolean isCandidate = isSelected(job, "snapshot") && job.hasValue("finished_at");
+      // A restored job without its result keeps backups from replacing the last copy of that.
+      boolean isCandidate =
+          isSelected(job, "snapshot")
+              && job.hasValue("finished_at")
+              && !"result_lost".equals(job.findString("reason"));
       // Failed jobs and lost results do not count, so that they cannot displace the last results.
       String group = job.getString("owner") + "/" + job.getString("kind");
-      boolean isLost = "result_lost".equals(job.findString("reason"));
       boolean isKept =
-          isCandidate
-              && (isLost || hasUsableResult(job))
-              && countsByOwner.getOrDefault(group, 0) < keptCount;
-      if (isKept && !isLost && isResultIntact(client, job)) {
+          isCandidate && hasUsableResult(job) && countsByOwner.getOrDefault(group, 0) < keptCount;
+      if (isKept && isResultIntact(client, job)) {
         countsByOwner.merge(group, 1, Integer::sum);
       }
       if (isCandidate && !isKept && Instant.parse(job.getString("finished_at")).isBefore(cutoff)) {
