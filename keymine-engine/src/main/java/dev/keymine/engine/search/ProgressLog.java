@@ -40,6 +40,8 @@ final class ProgressLog implements AutoCloseable {
   private static final int OUTPUT_INTERVAL_COUNT = 10;
 
   /** Bounds the polling if the checkpoint interval is 0. */
+  private static final Duration STOP_DELAY = Duration.ofSeconds(2);
+
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
 
   /** The bits of {@link LogProtocol.Commit#progress} below the pivots, and those of the pivots. */
@@ -78,6 +80,10 @@ final class ProgressLog implements AutoCloseable {
 
   @GuardedBy("this")
   private long dueNanos;
+
+  /** No checkpoint is saved before this time; see {@link #discardOutput}. */
+  @GuardedBy("this")
+  private long resumeNanos = System.nanoTime();
 
   /** {@code facts} are from an earlier moment of {@code state}. */
   private record Source(SearchState state, CheckpointEntry.Facts facts) {}
@@ -124,7 +130,7 @@ final class ProgressLog implements AutoCloseable {
     try {
       return enumeration.apply(takeOutput(maxLevel));
     } catch (RuntimeException | Error e) {
-      replaceOutput(null);
+      discardOutput();
       throw e;
     }
   }
@@ -212,7 +218,17 @@ final class ProgressLog implements AutoCloseable {
     return next;
   }
 
+  /**
+   * A driver that is being stopped closes this log next. A checkpoint before that would replace the
+   * one with the finished regions, which its successor needs.
+   */
+  private synchronized void discardOutput() {
+    replaceOutput(null);
+    resumeNanos = System.nanoTime() + STOP_DELAY.toNanos();
+  }
+
   private synchronized void replaceOutput(@Nullable EnumerationOutput next) {
+    resumeNanos = System.nanoTime();
     if (output != null && isOutputRestored) {
       output.releaseStorage();
     }
@@ -222,7 +238,7 @@ final class ProgressLog implements AutoCloseable {
   }
 
   private synchronized void saveIfDue() {
-    if (source == null || System.nanoTime() - dueNanos < 0) {
+    if (source == null || System.nanoTime() - dueNanos < 0 || System.nanoTime() - resumeNanos < 0) {
       return;
     }
     dueNanos = System.nanoTime() + interval.toNanos();

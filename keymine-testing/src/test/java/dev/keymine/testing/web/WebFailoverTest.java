@@ -1,6 +1,7 @@
 package dev.keymine.testing.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keymine.cli.cluster.ClusterSettings;
 import dev.keymine.cli.cluster.LocalCluster;
@@ -106,6 +107,11 @@ class WebFailoverTest {
         killNode(node.id());
       }
     }
+    // The admin's token needs no majority, so it signs in until the leader has stepped down.
+    ApiClient client = new ApiClient(config, Duration.ofSeconds(1), _ -> {});
+    browser.waitUntil(
+        "the end of the leader's term",
+        _ -> catchThrowable(() -> client.send(ApiRequest.create("GET", "user"))) != null);
     browser.typeText("token", config.token() + "\n");
     browser.waitUntil("an error", page -> page.findElement(By.id("alert")).isDisplayed());
     browser.waitForText("retries until a leader answers");
