@@ -39,8 +39,10 @@ final class ProgressLog implements AutoCloseable {
   /** The output of an enumeration that takes fewer checkpoint intervals is not worth its copies. */
   private static final int OUTPUT_INTERVAL_COUNT = 10;
 
-  /** Bounds the polling if the checkpoint interval is 0. */
+  /** Exceeds the time from a stopped enumeration to {@link #close}. */
   private static final Duration STOP_DELAY = Duration.ofSeconds(2);
+
+  /** Bounds the polling if the checkpoint interval is 0. */
 
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
 
