@@ -43,7 +43,6 @@ final class ProgressLog implements AutoCloseable {
   private static final Duration STOP_DELAY = Duration.ofSeconds(2);
 
   /** Bounds the polling if the checkpoint interval is 0. */
-
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
 
   /** The bits of {@link LogProtocol.Commit#progress} below the pivots, and those of the pivots. */
